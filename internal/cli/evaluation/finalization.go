@@ -18,6 +18,8 @@ type attemptReplay struct {
 	policy, recordedPolicy *checker.Policy
 	// forms holds the answers that policy accepts.
 	forms map[*verify.AuditVote]claim.Form
+	// aborts holds the attempts that the attempt repeats.
+	aborts []abortedBallots
 }
 
 // replayVotes returns the outcome that the votes lead to, without the holds that follow from the history.
@@ -65,7 +67,7 @@ func (a attemptReplay) replayShorterWindow(facts *claim.Facts) (_ Outcome, isRel
 	}
 	times := slices.Sorted(slices.Values(timing.BallotMilliseconds))
 	lastMs := times[len(times)-1]
-	if event := a.audit.Result.Finalization; event != nil && len(event.Record.Finalization.LateVoters) > 0 {
+	if event := a.audit.Result.Finalization; event != nil && len(event.Record.Finalization.LateVoters)+len(a.aborts) > 0 {
 		lastMs = max(lastMs, event.Record.Time.Sub(timing.AdmissionTime).Milliseconds())
 	}
 	for _, ballotMs := range times {
@@ -75,8 +77,8 @@ func (a attemptReplay) replayShorterWindow(facts *claim.Facts) (_ Outcome, isRel
 		}
 		if result, _ := a.rule.Evaluate(buildInputAt(decisionMs), a.policy, facts); result.Outcome == claim.SemanticCommit {
 			outcome, input := Outcome{Outcome: result.Outcome, Form: result.Form}, buildInputAt(decisionMs+timeoutMs)
-			input.Waivers.HasTimedOut = true
-			if a.rule.ReviewCommit(outcome.buildDecision(), input, a.policy).Hold == "" {
+			input.Waivers.HasTimedOut, input.Aborts = true, a.listAborts(false)
+			if getReviewHold(a.rule.ReviewCommit(outcome.buildDecision(), input, a.policy)) == "" {
 				return outcome, true
 			}
 		}
@@ -85,9 +87,10 @@ func (a attemptReplay) replayShorterWindow(facts *claim.Facts) (_ Outcome, isRel
 }
 
 // finalizeCommit reviews a commit after each recorded event until it is confirmed: the decision, a timeout that
-// only the replayed policy has, the recorded finalization, and the remaining late votes.
+// only the replayed policy has, the recorded finalization, and the remaining late votes, including those of its aborts.
 func (a attemptReplay) finalizeCommit(committed Outcome, input decision.Input) Outcome {
 	decided := committed.buildDecision()
+	input.Aborts = a.listAborts(false)
 	review := a.rule.ReviewCommit(decided, input, a.policy)
 	repeatReview := func() {
 		if next := a.rule.ReviewCommit(decided, input, a.policy); review.IsOpen() && (review.Hold == claim.AwaitingBallots || next.IsConfirmed) {
@@ -109,8 +112,9 @@ func (a attemptReplay) finalizeCommit(committed Outcome, input decision.Input) O
 		repeatReview()
 	}
 	a.castLateVotes(input, func(int) bool { return true })
+	input.Aborts = a.listAborts(true)
 	repeatReview()
-	if committed.Hold = review.Hold; review.IsComplete {
+	if committed.Hold = getReviewHold(review); review.IsComplete {
 		committed.Outcome, committed.Form = claim.SemanticCommit, review.Form
 	}
 	return committed

@@ -39,12 +39,13 @@ func (h historyStates) getPriorState(audit *verify.AuditBundle) record.HistorySt
 }
 
 // findCandidateHold returns the hold that its history would give result in place of recorded. Dissent that recorded
-// has closed counts as closed.
-func findCandidateHold(prior record.HistoryState, recorded *claim.Decision, result Outcome) claim.Hold {
+// has closed counts as closed. isDisputedEarlier means that the ballots of its repeated aborts contest recorded.
+func findCandidateHold(prior record.HistoryState, recorded *claim.Decision, result Outcome, isDisputedEarlier bool) claim.Hold {
 	if !recorded.SupportsHolds() {
 		return ""
 	}
-	hasBallotHold := slices.Contains([]claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions}, recorded.Hold)
+	hasBallotHold := isDisputedEarlier && recorded.Hold == claim.EarlierDissent ||
+		slices.Contains([]claim.Hold{claim.AwaitingBallots, claim.MissingBallots, claim.LateDissent, claim.DiscountedDissent, claim.Abstentions}, recorded.Hold)
 	// prior is only an estimate for a history that began before the export, while the recorded hold is exact.
 	if !hasBallotHold && result.Outcome == recorded.Outcome && result.Verdict == recorded.Verdict && (recorded.PayoutCents == nil || *recorded.PayoutCents == result.PayoutCents) {
 		return recorded.Hold

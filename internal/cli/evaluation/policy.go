@@ -73,18 +73,20 @@ type Change struct {
 // ReplayPolicy applies the checker and the decision rule of candidate to the recorded votes in export.
 func ReplayPolicy(candidate *checker.Policy, export io.Reader) (_ *PolicyReport, err error) {
 	report := &PolicyReport{Failures: map[string]*RuleFailures{}, Refusals: map[string]int{}}
-	histories, policies := historyStates{}, recordedPolicies{}
+	histories, policies, aborts := historyStates{}, recordedPolicies{}, abortSeriesByID{}
 	report.SkippedCount, err = visitAudits(export, histories, func(audit *verify.AuditBundle, families []string) error {
 		recordedPolicy, err := policies.loadPolicy(audit)
 		if err != nil {
 			return err
 		}
-		return report.addDecision(candidate, recordedPolicy, audit, families, histories.getPriorState(audit))
+		return report.addDecision(candidate, recordedPolicy, audit, families, histories.getPriorState(audit), aborts)
 	})
 	return report, err
 }
 
-func (r *PolicyReport) addDecision(candidate, recordedPolicy *checker.Policy, audit *verify.AuditBundle, families []string, prior record.HistoryState) error {
+func (r *PolicyReport) addDecision(
+	candidate, recordedPolicy *checker.Policy, audit *verify.AuditBundle, families []string, prior record.HistoryState, aborts abortSeriesByID,
+) error {
 	r.DecisionCount++
 	decided, facts := new(audit.Result.GetEffectiveDecision()), audit.Claim.GetFacts()
 	change := Change{ClaimID: decided.ClaimID, Attempt: decided.Attempt, Recorded: Outcome{decided.Outcome, decided.GetForm(), decided.AbortReason, decided.Hold}}
@@ -107,22 +109,32 @@ func (r *PolicyReport) addDecision(candidate, recordedPolicy *checker.Policy, au
 		return err
 	}
 	forms, failedRules := r.checkVotes(candidate, audit, &facts)
-	replay := attemptReplay{audit, rule, candidate, recordedPolicy, forms}
+	replay := attemptReplay{audit: audit, rule: rule, policy: candidate, recordedPolicy: recordedPolicy, forms: forms}
+	recordedReplay := replay
+	recordedReplay.policy, recordedReplay.forms = recordedPolicy, map[*verify.AuditVote]claim.Form{}
+	for _, vote := range audit.ListBallots() {
+		recordedReplay.forms[vote] = getVoteForm(vote)
+	}
+	if series := aborts.takeSeries(audit, facts, families, prior.HasOpenDissent); series != nil {
+		replay.aborts, recordedReplay.aborts, prior.HasOpenDissent = series.candidate, series.recorded, series.hasPriorDissent
+		if !decided.IsCommit() {
+			series.candidate, series.recorded = replay.appendAbort(committee.GetFamilyIndexes()), recordedReplay.appendAbort(committee.GetFamilyIndexes())
+			aborts[decided.ClaimID] = series
+		}
+	}
 	outcome, err := replay.replayVotes(&facts)
 	if err != nil {
 		return err
 	}
 	// An earlier record of the history can also make a commit wait, which no replay of its own votes shows.
-	if decided.IsOpen() {
-		replay.policy, replay.forms = recordedPolicy, map[*verify.AuditVote]claim.Form{}
-		for _, vote := range audit.ListBallots() {
-			replay.forms[vote] = getVoteForm(vote)
-		}
-		if baseline, err := replay.replayVotes(&facts); err != nil || reflect.DeepEqual(baseline, outcome) {
+	// Nor does a record have the times of an abort's late ballots.
+	var baseline Outcome
+	if decided.IsOpen() || decided.IsCommit() && replay.aborts != nil {
+		if baseline, err = recordedReplay.replayVotes(&facts); err != nil || reflect.DeepEqual(baseline, outcome) {
 			return err
 		}
 	}
-	outcome.Hold = cmp.Or(outcome.Hold, findCandidateHold(prior, decided, outcome))
+	outcome.Hold = cmp.Or(outcome.Hold, findCandidateHold(prior, decided, outcome, baseline.Hold == claim.EarlierDissent))
 	if outcome.Outcome != decided.Outcome || outcome.Hold != decided.Hold || outcome.AbortReason != decided.AbortReason || !decision.Agree(&outcome.Form, &change.Recorded.Form, candidate) {
 		change.Candidate, change.FailedRules = outcome, failedRules
 		r.Changes = append(r.Changes, change)
