@@ -569,6 +569,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [`/v1/payments` answered `503` later than documented](bugs/payments-time-out-late.md)
 - [A ping event failed a stream](bugs/ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bugs/policy-hides-timestamp.md)
+- [`policy test` judged a retry without the ballots of its earlier attempts](bugs/policy-test-ignores-earlier-attempts.md)
 - [`policy test` reported a change for the unchanged policy](bugs/policy-test-false-change.md)
 - [`policy test` omitted a late dissent that a shorter window and timeout would pay](bugs/policy-test-omits-late-dissent.md)
 - [`policy test` missed a dispute that a shorter window would pay](bugs/policy-test-omits-paid-dispute.md)

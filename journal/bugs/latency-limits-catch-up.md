@@ -25,3 +25,4 @@ A queue that lasts 2 minutes counts as round trip. A node whose own link is belo
 
 **Tests.** `TestCatchUpRateGrowsOnlyWhileTheLinkHasSpareCapacity`, `TestLongRoundTripLeavesSpareCapacity` and `TestBurstLeavesASlowLinkNoSpareCapacity` use a virtual clock.
 They replace an expected failure that allowed 30 s of real time for 8 MiB. It passed three times with the fix, but took 13.8 to 29.7 s, because busy processors also lengthen transfers.
+`TestQueueOfShardsReachesTheCatchUpPacer` and `TestMeshRaisesTheCatchUpRateWithSpareCapacity` cover the wiring.

@@ -13,8 +13,15 @@ Bursts were not measured. Three real-clock tests that keep claims in the queue s
 
 **Tests.** `TestLongExpiryDoesNotExtendTheAdmissionQueueTimeout` and `TestWaitAgesKeepTheirDurationBetweenDifferentExpiries`.
 
+## A full ledger
+
+Its 384 MiB hold about 6,300 claims of 64 KB, which slow models can keep open. `LEDGER_FULL` voids no signed copy, so a node can still get the claim admitted, and `429` would wrongly promise that it left no record.
+
+**Fix.** From half of a bound, a node's headroom is at most the number of claims of the mean size that fit below 15/16 of it. The client then refuses a claim before it signs it. No replicated rule changes.
+
+**Cost.** Live claims use a sixteenth less of the ledger. **Test.** `TestFullLedgerRefusesClaimsBeforeTheyAreSigned`.
+
 ## Open
 
-A full ledger still ends in `503`, with any expiry. Its 384 MiB hold about 6,300 claims of 64 KB, which slow models can keep open.
-`LEDGER_FULL` voids no signed copy, so a node can still get the claim admitted, and `429` would wrongly promise that it left no record. A fix needs a refusal that voids the copies, which changes the replicated rules.
-`TestLedgerThatStaysFullRefusesASubmission` is expected to fail.
+A claim that is signed all the same still ends in `503`. That is a bulk claim, which has half of the bounds and no headroom, or one of a burst that outruns the reports or has far larger claims.
+A fix needs a refusal that voids the copies, which changes the replicated rules. `TestLedgerThatStaysFullRefusesASubmission` is expected to fail.

@@ -27,7 +27,9 @@ Each row lists runs of `scenarios/slow-bridge.yaml`: 13 processes on four cores,
 | A fixed 3 s more for the second and third | 0 | 10.4 | 4.3 |
 | Fixed | 0, 0 | 10.5, 10.8 | 3.4, 4.0 |
 
-At 11 Mbit/s, which is near the need, the fixed build refused none, but the p99 was 41.6 and 39.1 s. Removing the fourth reaction too gave 44.9 s, and was not kept. No test shows this rest.
+At 11 Mbit/s, which is near the need, the fixed build refused none, but the p99 was 41.6 and 39.1 s. Removing the fourth reaction too gave 44.9 s, and was not kept.
+A later run on two cores had a p99 of 46.1 s, and admission alone took 11.5 s at the median. No limit of admission counts the length of a round.
+`TestClaimsBehindASlowBridgeAreRefusedOrDecidedInTime` is expected to fail. It has rounds of that length on a virtual clock, and no relay.
 
 **Cost.** Four pings a second to each intermediate node, and none without a relayed route. Behind a congested neighbor, a Byzantine holder or forwarder can delay a message by up to 4 s more.
 

@@ -20,3 +20,4 @@ A pause alone did not show it in three runs.
 The first version canceled them, and an independent model tester got 3 and 8 of 35 disputed claims paid, because two dissenters that returned together both drew again. That case now pays none of 70, and repeats no call.
 
 **Tests.** `TestVoteAfterTheEvictionOfItsSegmentKeepsItsRationale` in `internal/node/eviction` covers both cases, and `TestOnlyAnUncountedLateVoteHasAStaleSegment` the check.
+`TestRestartForAStaleVoteKeepsTheAnswerOfAnOpenCall` holds a model call across the restart.
