@@ -2,11 +2,13 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
@@ -30,5 +32,22 @@ func TestALossNeedsAQuorumThatIncludesAnHonestWitness(t *testing.T) {
 		f.setScript(0, replicaCount, editReplies(func(reply *wire.AuditResponse) { reply.Bundle, reply.HasLostVotes = []byte("{}"), true }))
 		_, err = c.GetAudit(f.ctx, "A")
 		require.ErrorIs(t, err, ErrLost)
+	})
+}
+
+func TestALossIsConfirmedInThreeRoundTrips(t *testing.T) {
+	runInVirtualTime(t, func(t *testing.T) {
+		const bucketLatency = 100 * time.Millisecond
+		f := newFixture(t)
+		c := f.newClient(clientKey, Options{})
+		f.decideClaim(c, newClaim("A"))
+		f.setScript(0, replicaCount, interceptMethod("GetAudit", func(call scriptedCall) (any, error) {
+			delay.Sleep(call.ctx, bucketLatency)
+			return nil, status.Error(codes.DataLoss, wire.EvidenceLostMessage)
+		}))
+		start := time.Now()
+		_, err := c.GetAudit(f.ctx, "A")
+		require.ErrorIs(t, err, ErrLost)
+		require.Less(t, time.Since(start), 4*bucketLatency)
 	})
 }

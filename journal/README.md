@@ -510,6 +510,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A long answer window prevented the revotes of later claims](bugs/long-window-delays-revotes.md)
 - [One lost bucket kept `take-over` from the other](bugs/lost-bucket-blocks-take-over.md)
 - [One lost claim blocked exports and retries](bugs/lost-claim-blocked-exports-and-retries.md)
+- [An export took seconds for each lost claim](bugs/lost-claims-slow-an-export.md)
 - [A lost `add-client-key` could not be repeated](bugs/lost-client-key-cannot-be-added.md)
 - [One lost part kept the keys of claims that were erased later](bugs/lost-part-kept-erased-keys.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bugs/lost-policy-replaced-by-current.md)

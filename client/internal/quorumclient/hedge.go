@@ -136,6 +136,14 @@ func (h HedgedCall[Reply]) CallNodes(ctx context.Context, c *Committee) (Reply, 
 			for final != 0 && newest != nil && (final|outstanding).Count() < h.FinalCount {
 				askNextNode()
 			}
+			// So does a loss. Faulty nodes alone can make the client ask only f+1 nodes at once.
+			confirmationCount := c.GetVoters().WeakQuorumSize
+			if lost.Count() >= confirmationCount {
+				confirmationCount = c.GetVoters().Quorum
+			}
+			for lost != 0 && newest != nil && (lacking|outstanding).Count() < confirmationCount {
+				askNextNode()
+			}
 		case <-ticker.C:
 			switch {
 			case time.Since(newestStart) < HedgeDelay:
