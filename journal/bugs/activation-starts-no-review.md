@@ -1,6 +1,6 @@
 # A commit of version 5 kept waiting although no ballot could release it
 
-**Found by** the cluster simulation, in 6 of about 5,500 fresh seeds.
+**Found by** the cluster simulation, in 7 of 6,200 fresh seeds.
 
 **Symptom.** After `activate-rules 6`, a commit with an abstention and a denial in two families kept the hold `awaiting_ballots`. It reached the queue only with its missing ballot, a waiver or the release timeout. Nothing was paid wrongly.
 

@@ -10,6 +10,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/protocol/replicaset"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 )
 
@@ -65,30 +66,45 @@ func buildSplitSlotRules(byzantine, receivers replicaset.Set) []attackRule {
 	}
 }
 
-// One Byzantine leader delays its blocks to throttle the rounds, and the other three split their slots.
+// runByzantineLag makes one Byzantine leader delay its blocks to throttle the rounds, and the other three split their slots.
+// It checks every bound but waitLimit, and returns the longest wait.
+func runByzantineLag(t *testing.T, options Options, maxNetworkDelay time.Duration) time.Duration {
+	const laggingAuthor = 1 << 6
+	var roundTime time.Duration
+	result, err := runTimed(options, maxNetworkDelay, chainedLeaders, func(r *timedRun) {
+		delayRule := attackRule{Action: actionDelay, Senders: laggingAuthor, Receivers: allReplicas, Kinds: kindOwnBlock, Delay: 10 * time.Second}
+		startAttack(newCoalition(r), completeRules(append(buildSplitSlotRules(chainedLeaders, lastFiveReplicas), delayRule)...))
+		r.runLoad(lightClaimInterval, 11*time.Second, approveQuickly)
+		roundTime = r.measureRoundTime(20 * time.Second)
+	})
+	require.NoError(t, err)
+	t.Logf("round time %v, pause %v, wait %v", roundTime, result.MaxPause, result.MaxWait)
+	require.Greater(t, roundTime, 3*buildProductionParameters(0).minRoundInterval)
+	require.Empty(t, result.Mismatches)
+	require.Zero(t, result.FalselySlow)
+	require.Less(t, result.MaxPause, pauseLimit)
+	return result.MaxWait
+}
+
 func TestByzantineLagKeepsTheWaitBounded(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	t.Parallel()
-	const laggingAuthor = 1 << 6
 	for _, maxNetworkDelay := range []time.Duration{2 * time.Millisecond, 60 * time.Millisecond} {
 		t.Run(maxNetworkDelay.String(), func(t *testing.T) {
 			t.Parallel()
-			var roundTime time.Duration
-			result, err := runTimed(buildTestOptions(t), maxNetworkDelay, chainedLeaders, func(r *timedRun) {
-				delayRule := attackRule{Action: actionDelay, Senders: laggingAuthor, Receivers: allReplicas, Kinds: kindOwnBlock, Delay: 10 * time.Second}
-				startAttack(newCoalition(r), completeRules(append(buildSplitSlotRules(chainedLeaders, lastFiveReplicas), delayRule)...))
-				r.runLoad(lightClaimInterval, 11*time.Second, approveQuickly)
-				roundTime = r.measureRoundTime(20 * time.Second)
-			})
-			require.NoError(t, err)
-			t.Logf("round time %v, pause %v, wait %v", roundTime, result.MaxPause, result.MaxWait)
-			require.Greater(t, roundTime, 3*buildProductionParameters(0).minRoundInterval)
-			require.Empty(t, result.Mismatches)
-			require.Zero(t, result.FalselySlow)
-			require.Less(t, result.MaxPause, pauseLimit)
-			require.Less(t, result.MaxWait, waitLimit)
+			require.Less(t, runByzantineLag(t, buildTestOptions(t), maxNetworkDelay), waitLimit)
 		})
 	}
+}
+
+func TestByzantineLagAcrossSitesKeepsTheWaitBoundedOnOtherSeeds(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	var maxWait time.Duration
+	for seed := uint64(5006); seed < 5026 && maxWait < waitLimit; seed++ {
+		maxWait = runByzantineLag(t, buildOptions(seed, productionReplicaCount), 60*time.Millisecond)
+	}
+	knownissue.ExpectFailure(t, "liars-exceed-the-wait-across-sites.md", func(t testing.TB) { require.Less(t, maxWait, waitLimit) })
 }
 
 // isDistantBallotOrdered reports whether the ballot of a replica with the one-way linkDelay is ordered within
