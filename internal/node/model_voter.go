@@ -52,7 +52,7 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 		},
 		SpoolPath:   filepath.Join(n.dataDirectory, spoolFileName),
 		Model:       options.Model,
-		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model})),
+		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model, Expiry: n.config.Expiry})),
 		Disperser:   renewingDisperser{applyHook(options.Hooks.WrapDisperser, voter.Disperser(n.rationales)), n},
 		OfferSample: n.rationales.OfferSample, HasLateVote: n.replica.HasLateVote,
 		GetPolicy: func() *checker.Policy { return n.view.Load().ledger.GetPolicy() },

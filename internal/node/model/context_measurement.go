@@ -96,3 +96,10 @@ func (m *contextMeasurement) checkFit(exchange exchangeSize) (size ContextSize, 
 	}
 	return m.search.size, m.search.isDone, err
 }
+
+// isRecentlyMeasured is false for a declared context. A search that still runs counts as recent.
+func (m *contextMeasurement) isRecentlyMeasured() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return !m.search.isDone || time.Since(m.endTime) < resultLifetime
+}

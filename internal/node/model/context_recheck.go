@@ -1,6 +1,7 @@
 package model
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -34,7 +35,7 @@ type contextRecheck struct {
 	last      recheckResult
 	// samples describes the latest prompts that were taken for whole, oldest first.
 	samples []densitySample
-	// unjudged holds the prompts that were denser than samples, none of which was comparable. Only a padded prompt makes them samples.
+	// unjudged holds the prompts that have voted before their padded prompt returned. Only its result makes them samples.
 	unjudged     []exchangeSize
 	blockedCount int
 }
@@ -47,8 +48,8 @@ type densitySample struct {
 
 // recheckResult describes the last padded prompt.
 type recheckResult struct {
-	startTime time.Time
-	wordCount int
+	startTime, endTime time.Time
+	wordCount          int
 	// reducedSize is the zero value unless the server has truncated a padded prompt.
 	reducedSize ContextSize
 }
@@ -59,13 +60,33 @@ func newContextRecheck() *contextRecheck {
 	return &contextRecheck{schedule: paddingSchedule{timeout: initialRecheckTimeout}, last: initial}
 }
 
-// checkFit takes an exchange that fits size, and the start of its call. If its count suggests a truncation, isFinal is false until
-// e has answered a padded prompt. The failure of that request is never returned, because the caller would discard the reply.
-func (c *contextRecheck) checkFit(e *endpoint, size ContextSize, startTime time.Time, exchange exchangeSize) (isFinal bool, err error) {
+// fitQuery describes an exchange that fits the measured or declared context.
+type fitQuery struct {
+	exchange exchangeSize
+	size     ContextSize
+	// startTime is that of the call.
+	startTime time.Time
+	// isRecentlyMeasured is true if size comes from padded prompts within resultLifetime.
+	isRecentlyMeasured bool
+	// mayWait is false once a prompt that no sample can judge must vote without its padded prompt.
+	mayWait bool
+}
+
+// computeMaxCallDuration bounds a call whose prompt no sample can judge, so that a slow padded prompt costs no whole prompt
+// its vote. A server that truncates reads at most twice as much of a padded prompt as of a claim, so it is not much slower.
+// An argument of 0 sets no bound.
+func computeMaxCallDuration(expiry, requestTimeout time.Duration) time.Duration {
+	return min(cmp.Or(expiry, math.MaxInt64)/5*4, cmp.Or(requestTimeout, math.MaxInt64)-4*measurementPollInterval)
+}
+
+// checkFit is not final until e has answered a padded prompt, if the count suggests a truncation or no sample can judge it.
+// The failure of that request is never returned, because the caller would discard the reply.
+func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	exchange, startTime := query.exchange, query.startTime
 	// A server that truncates keeps at least half of its context.
-	wordCount := min(2*exchange.promptTokenCount+templateTokens, size.TokenCount-2*templateTokens, MaxMeasuredTokens)
+	wordCount := min(2*exchange.promptTokenCount+templateTokens, query.size.TokenCount-2*templateTokens, MaxMeasuredTokens)
 	if c.needsPadding(wordCount, startTime, exchange) {
 		c.startPadding(e, wordCount)
 		return false, nil
@@ -75,13 +96,20 @@ func (c *contextRecheck) checkFit(e *endpoint, size ContextSize, startTime time.
 	}
 	switch {
 	case exchange.promptTokenCount < minDoubtfulTokens:
-	case len(c.samples) == 0 || exchange.getDensity() <= densityMargin*c.getMaxDensity() || c.isDoubtful(exchange):
+	case len(c.samples) == 0 && query.isRecentlyMeasured || exchange.getDensity() <= densityMargin*c.getMaxDensity() || c.isDoubtful(exchange):
+		c.recordDensity(exchange)
+	case c.last.wordCount >= wordCount && !c.last.endTime.Before(startTime):
+		// A padded prompt has overlapped or followed the call.
+		c.recordDensity(exchange)
+	case query.mayWait:
+		c.startPadding(e, wordCount)
+		return false, nil
+	case len(c.samples) == 0:
+		// Without a baseline, every long prompt would wait while the endpoint leaves padded prompts unanswered.
+		c.startPadding(e, wordCount)
 		c.recordDensity(exchange)
 	default:
-		// No reply waits for this padded prompt, because the first prompts of each length are usually whole.
-		if slices.ContainsFunc(c.unjudged, func(earlier exchangeSize) bool { return hasSimilarLength(earlier.promptBytes, exchange) }) {
-			c.startPadding(e, wordCount)
-		}
+		c.startPadding(e, wordCount)
 		c.unjudged = append(c.unjudged[max(0, len(c.unjudged)-minGeneralSampleCount+1):], exchange)
 	}
 	return true, nil
@@ -123,7 +151,10 @@ func (c *contextRecheck) isDoubtful(exchange exchangeSize) bool {
 		return len(c.samples) >= minGeneralSampleCount || hasSimilarLength(sample.promptBytes, exchange)
 	}
 	density := exchange.getDensity()
-	return density > maxBytesPerToken || density > densityMargin*c.getMaxDensity() && slices.ContainsFunc(c.samples, isComparable)
+	// The samples lag while a padded prompt is slow, so they cannot judge a density that it is still to confirm.
+	isAwaited := func(earlier exchangeSize) bool { return density <= densityMargin*earlier.getDensity() }
+	return density > maxBytesPerToken ||
+		density > densityMargin*c.getMaxDensity() && slices.ContainsFunc(c.samples, isComparable) && !slices.ContainsFunc(c.unjudged, isAwaited)
 }
 
 // recordDensity does not raise the highest value for a prompt within its margin, so the margin does not accumulate.
@@ -177,6 +208,7 @@ func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Du
 		result.reducedSize = ContextSize{TokenCount: keptCount, IsLimit: true}
 		slog.Warn("model server truncates prompts that its measured or declared context should hold", "context_tokens", keptCount)
 	}
+	result.endTime = time.Now()
 	c.judgePrompts(result)
 	c.last, c.schedule = result, paddingSchedule{timeout: c.schedule.timeout}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
@@ -215,21 +216,31 @@ func TestRefusalOfAPaddedPromptBoundsTheContext(t *testing.T) {
 	})
 }
 
-func TestDeclaredContextCausesNoPaddedPrompt(t *testing.T) {
+func TestDeclaredContextCausesAPaddedPromptOnlyForTheFirstLongCount(t *testing.T) {
 	for _, test := range []struct {
 		narrativeBytes, reportedCount int
 		isExpectedToVote              bool
+		expectedPaddingCount          int
 	}{
-		{12_000, 0, true}, {14_000, 0, false}, {12_000, 15_000, true}, {12_000, 15_990, false},
-		{50_000, 7999, true}, {50_000, 8000, false}, {50_000, 900, false},
+		{12_000, 0, true, 0}, {14_000, 0, false, 0}, {12_000, 15_000, true, 1}, {12_000, 15_990, false, 0},
+		{50_000, 7999, true, 1}, {50_000, 8000, false, 0}, {50_000, 900, false, 0}, {900, 900, true, 0},
 	} {
-		requestCount := 0
-		source := openModel(t, addSetting(`"context_tokens": 16000`), func(*http.Request, string) response {
-			requestCount++
-			return buildCompletion(denial, "stop", test.reportedCount)
+		synctest.Test(t, func(t *testing.T) {
+			var claimCount, paddingCount atomic.Int32
+			source := openModel(t, addSetting(`"context_tokens": 16000`), func(_ *http.Request, body string) response {
+				if markers := markerPattern.FindAllString(body, -1); markers != nil {
+					paddingCount.Add(1)
+					return buildCompletion(fmt.Sprint(markers), "stop", len(strings.Fields(body)))
+				}
+				claimCount.Add(1)
+				return buildCompletion(denial, "stop", test.reportedCount)
+			})
+			for range 3 {
+				_, err := askWithNarrative(source, strings.Repeat("货", test.narrativeBytes/3))
+				require.Equal(t, test.isExpectedToVote, err == nil, "%+v: %v", test, err)
+			}
+			require.Equal(t, []int32{3, int32(test.expectedPaddingCount)}, []int32{claimCount.Load(), paddingCount.Load()}, "%+v", test)
 		})
-		_, err := askWithNarrative(source, strings.Repeat("货", test.narrativeBytes/3))
-		require.Equal(t, []any{test.isExpectedToVote, 1}, []any{err == nil, requestCount}, "%+v: %v", test, err)
 	}
 }
 
@@ -278,9 +289,10 @@ func TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld(t *test
 	synctest.Test(t, func(t *testing.T) {
 		server := &contextServer{truncate: truncations["end"]}
 		source := openModel(t, addSetting(`"context_tokens": 32768`), server.serveRequest)
+		require.NoError(t, askWithWords(source, 5000))
 		time.Sleep(10 * time.Minute)
 		require.NoError(t, askWithWords(source, 5000))
-		require.Zero(t, server.paddingCount.Load())
+		require.EqualValues(t, 1, server.paddingCount.Load(), "only the first prompt has needed one")
 		server.contextTokens = 4096
 		require.ErrorIs(t, askWithWords(source, 4097), model.ErrPromptTruncated)
 	})
@@ -392,31 +404,96 @@ func TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts(t *testing.T) {
 
 func TestTruncatedPromptOfANewLengthIsNoBaseline(t *testing.T) {
 	captureStandardLog(t)
-	synctest.Test(t, func(t *testing.T) {
-		server := &contextServer{truncate: truncations["middle"]}
-		source := openModel(t, addSetting(`"context_tokens": 80000`), server.serveRequest)
-		require.NoError(t, askWithWords(source, 4000))
-		synctest.Wait()
-		server.contextTokens = server.claimTokenCount + 600
-		for range 2 {
-			_ = askWithWords(source, 6000)
-		}
-		time.Sleep(2 * serverLatency)
-		require.ErrorIs(t, askWithWords(source, 6000), model.ErrPromptTruncated)
-	})
+	for name, truncate := range truncations {
+		synctest.Test(t, func(t *testing.T) {
+			server := &contextServer{truncate: truncate}
+			source := openModel(t, addSetting(`"context_tokens": 80000`), server.serveRequest)
+			require.NoError(t, askWithWords(source, 4000))
+			synctest.Wait()
+			server.contextTokens = server.claimTokenCount + 600
+			for range 3 {
+				require.ErrorIs(t, askWithWords(source, 6000), model.ErrPromptTruncated, name)
+			}
+		})
+	}
 }
 
-func TestFirstPromptsOfGrowingLengthNeedNoPaddedPrompt(t *testing.T) {
+func TestFirstLongPromptDoesNotVoteIfTheServerHoldsLessThanExpected(t *testing.T) {
+	captureStandardLog(t)
+	for _, settings := range []string{defaultSettings, addSetting(`"context_tokens": 80000`)} {
+		for name, truncate := range truncations {
+			synctest.Test(t, func(t *testing.T) {
+				server := &contextServer{truncate: truncate}
+				source := openModel(t, settings, server.serveRequest)
+				refreshSettings(t, source, 15*time.Minute)
+				synctest.Wait()
+				server.contextTokens = 5000
+				for range 3 {
+					require.ErrorIs(t, askWithWords(source, 5500), model.ErrPromptTruncated, name)
+				}
+			})
+		}
+	}
+}
+
+const defaultExpiry = 20 * time.Second
+
+// askFirstPrompts returns the duration of each call with prompts of growing length and density, of which the server truncates none.
+func askFirstPrompts(t *testing.T, settings string, claimLatency, paddingLatency time.Duration) (durations []time.Duration) {
 	synctest.Test(t, func(t *testing.T) {
-		source := openModel(t, addSetting(`"context_tokens": 80000`), func(_ *http.Request, body string) response {
-			assert.False(t, markerPattern.MatchString(body))
+		source := openModel(t, addSetting(`"context_tokens": 80000`+settings), func(request *http.Request, body string) response {
+			if markers := markerPattern.FindAllString(body, -1); markers != nil {
+				if !delay.Sleep(request.Context(), paddingLatency) {
+					return response{}
+				}
+				return buildCompletion(fmt.Sprint(markers), "stop", len(strings.Fields(body)))
+			}
+			time.Sleep(claimLatency)
 			// The instructions have shorter tokens than the narrative.
 			return buildCompletion(denial, "stop", 1200+strings.Count(body, "van ")*2/3)
 		})
-		for wordCount := 50; wordCount < 8000; wordCount *= 2 {
-			require.NoError(t, askWithWords(source, wordCount))
+		for range 2 {
+			for wordCount := 50; wordCount < 8000; wordCount *= 2 {
+				startTime := time.Now()
+				attempt := &voter.Attempt{Claim: buildClaim(strings.Repeat("van ", wordCount)), Policy: checker.GetDefaultPolicy()}
+				require.NoError(t, voter.ModelEvaluator{Model: source, Expiry: defaultExpiry}.EvaluateAttempt(t.Context(), attempt).Cause)
+				durations = append(durations, time.Since(startTime))
+			}
+			time.Sleep(time.Hour)
 		}
 	})
+	return durations
+}
+
+func TestFirstPromptsOfGrowingLengthWaitForOnePaddedPromptOnce(t *testing.T) {
+	const latency = 8 * time.Second
+	durations := askFirstPrompts(t, "", latency, latency)
+	require.LessOrEqual(t, slices.Max(durations), 2*latency+time.Second)
+	require.Equal(t, latency, slices.Max(durations[len(durations)/2:]))
+}
+
+func TestSlowPaddedPromptDelaysNoFirstPromptBeyondItsTimeouts(t *testing.T) {
+	captureStandardLog(t)
+	for _, paddingLatency := range []time.Duration{35 * time.Second, 24 * time.Hour} {
+		require.Less(t, slices.Max(askFirstPrompts(t, "", 8*time.Second, paddingLatency)), defaultExpiry-3*time.Second)
+		require.Less(t, slices.Max(askFirstPrompts(t, `, "request_timeout_ms": 10000`, 8*time.Second, paddingLatency)), 10*time.Second)
+	}
+}
+
+func TestPromptThatHasVotedBeforeItsSlowPaddedPromptIsNoBaseline(t *testing.T) {
+	captureStandardLog(t)
+	var firstError error
+	synctest.Test(t, func(t *testing.T) {
+		server := &contextServer{truncate: truncations["middle"]}
+		source := openModel(t, addSetting(`"context_tokens": 80000, "request_timeout_ms": 35000`), server.serveRequest)
+		require.NoError(t, askWithWords(source, 4000))
+		time.Sleep(2 * serverLatency)
+		synctest.Wait()
+		server.contextTokens = server.claimTokenCount + 600
+		firstError = askWithWords(source, 6000)
+		require.ErrorIs(t, askWithWords(source, 6000), model.ErrPromptTruncated)
+	})
+	knownissue.ExpectFailure(t, "truncated-prompt-votes.md", func(t testing.TB) { require.ErrorIs(t, firstError, model.ErrPromptTruncated) })
 }
 
 func TestOnlyAnEndpointThatBlocksPaddedPromptsVotesWithoutOne(t *testing.T) {

@@ -20,6 +20,8 @@ type Call struct {
 	Policy *checker.Policy
 	// IsBrief replaces the prompt with one whose reply takes a few tokens. Only the error of such a call has a meaning.
 	IsBrief bool
+	// Expiry is the time for which a claim awaits its ballots, or 0 if there is no limit.
+	Expiry time.Duration
 }
 
 // ProbeClaim is the claim of every call that only tests the endpoint.

@@ -61,15 +61,16 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 	exchange := measureExchange(promptBytes, reply)
 	buffer.Store(reply.Text)
 	reply.Text = nil
-	fitError := r.waitUntilFit(ctx, asked, startTime, exchange)
+	fitError := r.waitUntilFit(ctx, asked, startTime, call.Expiry, exchange)
 	if reply.Text, err = buffer.Load(nil); err != nil {
 		return reply, newPartialReplyError(err)
 	}
 	return reply, fitError
 }
 
-// waitUntilFit takes the endpoint and the start of the call that has had exchange.
-func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTime time.Time, exchange exchangeSize) error {
+// waitUntilFit takes the endpoint, the start and the Expiry of the call that has had exchange.
+func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTime time.Time, expiry time.Duration, exchange exchangeSize) error {
+	maxDuration := computeMaxCallDuration(expiry, asked.config.GetRequestTimeout())
 	for {
 		// The key of asked may have been replaced.
 		current := r.getEndpoint()
@@ -78,7 +79,11 @@ func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTim
 		}
 		size, isFinal, err := asked.measurement.checkFit(exchange)
 		if err == nil {
-			if isFinal, err = asked.measurement.recheck.checkFit(asked, size, startTime, exchange); isFinal {
+			query := fitQuery{
+				exchange: exchange, size: size, startTime: startTime,
+				isRecentlyMeasured: asked.measurement.isRecentlyMeasured(), mayWait: asked == current && time.Since(startTime) < maxDuration,
+			}
+			if isFinal, err = asked.measurement.recheck.checkFit(asked, query); isFinal {
 				return err
 			}
 		} else if asked == current {

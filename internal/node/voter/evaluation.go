@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/lorvane/quorate/checker"
 	"github.com/lorvane/quorate/claim"
@@ -36,13 +37,15 @@ type Evaluator interface {
 
 // ModelEvaluator is the honest Evaluator.
 type ModelEvaluator struct {
-	Model   model.Model
+	Model model.Model
+	// Expiry is the value for model.Call.
+	Expiry  time.Duration
 	isBrief bool
 }
 
 // EvaluateAttempt implements Evaluator.
 func (e ModelEvaluator) EvaluateAttempt(ctx context.Context, attempt *Attempt) Evaluation {
-	call := model.Call{Claim: attempt.Claim, Policy: attempt.Policy, IsBrief: e.isBrief}
+	call := model.Call{Claim: attempt.Claim, Policy: attempt.Policy, IsBrief: e.isBrief, Expiry: e.Expiry}
 	reply, err := e.Model.Ask(ctx, call)
 	if e.isBrief {
 		return Evaluation{Cause: err}
