@@ -154,6 +154,9 @@ func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form, includ
 	return e.proposer.participant.HasForeignRival(subject, form, includesAbstentions)
 }
 
+// HasCurrentLedger implements node.Replica. This baseline measures no lag.
+func (*executor) HasCurrentLedger() bool { return true }
+
 // HasLateVoteBefore implements node.Replica.
 func (e *executor) HasLateVoteBefore(cutoff uint64) bool {
 	return e.proposer.participant.HasLateVoteBefore(cutoff)

@@ -50,6 +50,11 @@ func newModelVoter(n *node, options Options) *voter.Voter {
 			defer n.executor.mutex.Unlock()
 			return n.replica.HasForeignRival(subject, form, includesAbstentions)
 		},
+		HasCurrentLedger: func() bool {
+			n.executor.mutex.Lock()
+			defer n.executor.mutex.Unlock()
+			return n.replica.HasCurrentLedger()
+		},
 		SpoolPath:   filepath.Join(n.dataDirectory, spoolFileName),
 		Model:       options.Model,
 		Evaluator:   applyHook(options.Hooks.WrapEvaluator, voter.Evaluator(voter.ModelEvaluator{Model: options.Model, Expiry: n.config.Expiry})),

@@ -25,6 +25,7 @@ type Replica interface {
 	AddHostResults(results voting.HostResults)
 	HasLateVote(subject claim.Digest) bool
 	HasForeignRival(subject claim.Digest, form claim.Form, includesAbstentions bool) bool
+	HasCurrentLedger() bool
 	HasLateVoteBefore(cutoff uint64) bool
 	ExchangeHistory(report *wire.HistoryReport) (*wire.HistoryState, error)
 	ConfirmClient(clientKey []byte)

@@ -23,6 +23,13 @@ func (e *executor) HasForeignRival(subject claim.Digest, form claim.Form, includ
 	return e.voting.HasForeignRival(subject, form, includesAbstentions)
 }
 
+// HasCurrentLedger reports whether the replica takes part in ordering, and has executed the records that a quorum has just reported as certified.
+func (e *executor) HasCurrentLedger() bool {
+	logSize := e.ledger.GetLogSize()
+	peerCount := e.peers.CountStatuses(e.now, func(status *wire.PeerStatus) bool { return status.CertifiedLogSize <= logSize })
+	return e.isOrderingLive() && peerCount+1 >= e.GetMembership().GetQuorum()
+}
+
 // HasLateVoteBefore implements voting.Participant.HasLateVoteBefore.
 func (e *executor) HasLateVoteBefore(cutoff uint64) bool { return e.voting.HasLateVoteBefore(cutoff) }
 

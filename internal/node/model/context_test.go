@@ -1,6 +1,7 @@
 package model_test
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -564,4 +565,22 @@ func TestFailedPaddedPromptDiscardsNoReply(t *testing.T) {
 			require.Equal(t, []int32{1, 2}, []int32{claimCount.Load(), paddingCount.Load()}, name)
 		})
 	}
+}
+
+func TestDensityThatAwaitsItsPaddedPromptDoesNotBecomeDoubtful(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		source := openModel(t, addSetting(`"context_tokens": 80000`), func(_ *http.Request, body string) response {
+			if markerPattern.MatchString(body) {
+				return response{status: http.StatusTooManyRequests}
+			}
+			return buildCompletion(denial, "stop", 1200+strings.Count(body, "van ")*2/3)
+		})
+		for _, wordCount := range slices.Concat([]int{50, 3000}, slices.Repeat([]int{50}, 70), []int{3000}) {
+			ctx, cancel := context.WithTimeout(t.Context(), defaultExpiry)
+			_, err := source.Ask(ctx, model.Call{Claim: buildClaim(strings.Repeat("van ", wordCount)), Policy: checker.GetDefaultPolicy(), Expiry: defaultExpiry})
+			cancel()
+			require.NoError(t, err)
+		}
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/node/model"
 )
 
@@ -55,6 +56,19 @@ func classifyLoss(cause error, duration, sampleDuration time.Duration) lossKind 
 	return noLoss
 }
 
+// RedrawCause is why an earlier call of a ballot may have drawn a sample, whether or not its loss is excused. The higher value prevails.
+type RedrawCause int
+
+const (
+	// NoRedraw is the value of a ballot whose calls have drawn no sample.
+	NoRedraw RedrawCause = iota
+	// RedrawAfterInterruption follows a crash, a pause or the onset of a hang, which are unrelated to the claim.
+	// It therefore yields to another family's dissent, but not to its abstention.
+	RedrawAfterInterruption
+	// RedrawAfterFailure follows a call that the endpoint has ended in a way that can hide a sample.
+	RedrawAfterFailure
+)
+
 // suspectedLoss is a failure that is neither excused nor confirmed. Its zero value is none.
 type suspectedLoss struct {
 	kind       lossKind
@@ -67,8 +81,6 @@ type suspectedLoss struct {
 // lossState describes the samples that the calls of one ballot may have lost.
 type lossState struct {
 	isConfirmed bool
-	// mayHaveSampled is true if the endpoint has ended a call in a way that can hide a sample, whether or not that is excused.
-	mayHaveSampled bool
 	// unusable is the first unusableReply. The ballot starts no call while it has an interrupted one, which has any other kind.
 	unusable, interrupted suspectedLoss
 	// outage has excused failures of outageKinds, for as long as it explains them.
@@ -88,6 +100,10 @@ type lossTracker struct {
 	lossCounters
 	// suspects includes the ballots whose loss is confirmed.
 	suspects map[*task]struct{}
+	// redrawCauses includes the released ballots, and holds no NoRedraw.
+	redrawCauses map[claim.Digest]RedrawCause
+	// lastAnswerTime is the end of the latest answered call.
+	lastAnswerTime time.Duration
 	// faults is indexed by kind. outage is the latest one, or nil.
 	faults [lossKindCount]fault
 	outage *outage
@@ -102,7 +118,7 @@ type lossTracker struct {
 }
 
 func newLossTracker() lossTracker {
-	return lossTracker{suspects: map[*task]struct{}{}, lossCounters: lossCounters{lastAnswerStart: -1}}
+	return lossTracker{suspects: map[*task]struct{}{}, redrawCauses: map[claim.Digest]RedrawCause{}, lossCounters: lossCounters{lastAnswerStart: -1}}
 }
 
 // recordFailure takes a failed call of a ballot. isCut is true if the endpoint has ended the call without a whole response.
@@ -111,7 +127,12 @@ func (t *lossTracker) recordFailure(now time.Duration, failed *task, kind lossKi
 		t.run.addCall(now, failed)
 		t.cutCount++
 	}
-	failed.loss.mayHaveSampled = failed.loss.mayHaveSampled || kind != noLoss && kind != timedOutCall
+	// A request that was sent after the endpoint's last answer has rarely reached a model, and a hang lasts for many of those.
+	if kind == timedOutCall && failed.permit.startTime < t.lastAnswerTime {
+		t.recordRedraw(failed, RedrawAfterInterruption)
+	} else if kind != timedOutCall && kind != noLoss {
+		t.recordRedraw(failed, RedrawAfterFailure)
+	}
 	if kind == noLoss || t.hasLostSample(failed) || t.faults[kind].coversCall(failed) {
 		return
 	}
@@ -127,13 +148,19 @@ func (t *lossTracker) recordFailure(now time.Duration, failed *task, kind lossKi
 	}
 }
 
+func (t *lossTracker) recordRedraw(ballot *task, cause RedrawCause) {
+	if ballot.attempt != nil && !ballot.isMatchedControl {
+		t.redrawCauses[ballot.attempt.Subject] = max(t.redrawCauses[ballot.attempt.Subject], cause)
+	}
+}
+
 // recordAnswer takes an answered call that is not brief.
 func (t *lossTracker) recordAnswer(now time.Duration, answered *task) {
 	if t.outage != nil {
 		t.outage.recordAnswer(now, answered.permit.startTime)
 	}
 	t.finishCutRun()
-	t.lastAnswerStart = max(t.lastAnswerStart, answered.permit.startTime)
+	t.lastAnswerStart, t.lastAnswerTime = max(t.lastAnswerStart, answered.permit.startTime), now
 }
 
 // hasLostSample confirms an unusable reply once the endpoint has answered a call that started after it.
@@ -181,5 +208,6 @@ func (t *lossTracker) clearInterruption(ballot *task) {
 
 func (t *lossTracker) removeBallot(removed *task) {
 	delete(t.suspects, removed)
+	delete(t.redrawCauses, removed.attempt.Subject)
 	t.clearInterruption(removed)
 }

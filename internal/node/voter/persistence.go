@@ -112,7 +112,7 @@ func (v *Voter) listUnorderedBallots() (subjects, openSubjects []claim.Digest, u
 			openSubjects = append(openSubjects, open.attempt.Subject)
 		}
 	}
-	return subjects, openSubjects, unsaved
+	return subjects, slices.AppendSeq(openSubjects, maps.Keys(v.queue.losses.redrawCauses)), unsaved
 }
 
 func limitSave(unsaved []*pendingVote) []*pendingVote {

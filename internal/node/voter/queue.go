@@ -42,8 +42,8 @@ type Call struct {
 	// Template, unless it is nil, has the policy and the length of the narrative for such a call.
 	Template *ledger.Attempt
 	IsRetry  bool
-	// IsRedraw is true if an earlier call of the ballot may have drawn a sample.
-	IsRedraw bool
+	// RedrawCause covers only the calls of this process.
+	RedrawCause RedrawCause
 	// IsLate is true if the call has started with the priority of a decided claim.
 	IsLate bool
 	// IsBrief is the value for model.Call.
@@ -228,6 +228,7 @@ func (q *Queue) MarkDecided(subject claim.Digest) {
 func (q *Queue) RemoveSubject(subject claim.Digest) {
 	removed := q.tasks[subject]
 	if removed == nil {
+		delete(q.losses.redrawCauses, subject)
 		return
 	}
 	q.deleteBallot(removed)
@@ -365,7 +366,10 @@ func (q *Queue) startCall(now time.Duration, started *task) {
 	q.callBytes += started.computeCallBytes()
 	q.timers.ReplaceOrInsert(started)
 	call := Call{ID: started.callID, Attempt: started.attempt, IsRetry: started.retries.failureCount > 0, IsLate: started.permit.isLate, IsBrief: started.isBrief}
-	if call.IsRedraw = started.loss.mayHaveSampled; started.isMatchedControl {
+	if started.attempt != nil {
+		call.RedrawCause = q.losses.redrawCauses[started.attempt.Subject]
+	}
+	if started.isMatchedControl {
 		call.Attempt, call.Template = nil, started.attempt
 	} else if started.isAbandoned {
 		call.Failure = errTimeout

@@ -49,8 +49,11 @@ func (q *Queue) releaseBallot(ballot *task) bool {
 	if isSuspect || !ballot.isSurplus && (!isFailing || ballot.hasFailingSlot) {
 		return false
 	}
+	redrawCause := q.losses.redrawCauses[ballot.attempt.Subject]
 	if q.deleteBallot(ballot); hasLostSample {
 		q.releases.lostSubjects[ballot.attempt.Subject] = struct{}{}
+	} else if redrawCause != NoRedraw {
+		q.losses.redrawCauses[ballot.attempt.Subject] = redrawCause
 	}
 	if ballot.retries.isolatedCount > 0 {
 		q.releases.isolatedStarts[ballot.attempt.Subject] = ballot.retries.firstIsolatedStart

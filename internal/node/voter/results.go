@@ -84,6 +84,7 @@ func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) loss
 	kind := classifyLoss(cause, now-failed.permit.startTime, q.limiter.getMinSampleDuration())
 	if q.isCausedByPause(now, failed, kind) {
 		kind = noLoss
+		q.losses.recordRedraw(failed, RedrawAfterInterruption)
 	}
 	failure, isFailure := errors.AsType[*model.EndpointError](cause)
 	if !isFailure {
@@ -98,7 +99,7 @@ func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) loss
 			q.breaker.isCheckRequested = true
 		}
 	}
-	failed.retries.recordFailure(failed.permit.startTime, q.limiter.window.lastReplyStartTime, failure, q.history)
+	failed.retries.recordFailure(failed.permit.startTime, q.limiter.window.lastReplyStartTime, failure, q.history, failed.loss.isConfirmed)
 	if failed.attempt == nil && !failed.isBrief {
 		q.losses.recordFixedClaimLoss(now, failed, kind)
 	} else if failed.attempt != nil && !failed.isMatchedControl && !failed.isTimedOut {

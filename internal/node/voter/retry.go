@@ -23,6 +23,9 @@ const (
 	// A failure is isolated if a later call has succeeded since the previous one, and the endpoint has meanwhile
 	// had fewer than one spurious failure in minRepliesPerFailure replies.
 	minRepliesPerFailure = 20
+	// With more spurious failures, it is isolated once they explain the ballot's failures with a chance under maxSpuriousProbability,
+	// or once the ballot has lost its sample and so cannot approve.
+	maxSpuriousProbability = 1e-6
 	// The claim counts as the cause of maxRefusalCount isolated refusals, if a control call of its policy and length passes before the last.
 	maxRefusalCount = 8
 	// Any other isolated failure is an abstention once it has lasted for one part in releaseTimeoutDivisor of the release timeout,
@@ -66,6 +69,8 @@ func (h *endpointHistory) recordReply(answered *task) {
 // retryState describes the failed calls of one ballot.
 type retryState struct {
 	failureCount, isolatedCount, refusalCount int
+	// passedCount failures have come after the success of a later call.
+	passedCount int
 	// timeoutCount is the number of times that the timeout has doubled.
 	timeoutCount int
 	// firstHistory is that at the first failure, and lastStartTime the start of the last failed call.
@@ -79,7 +84,7 @@ type retryState struct {
 	isLastIsolated     bool
 }
 
-func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, failure *model.EndpointError, history endpointHistory) {
+func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, failure *model.EndpointError, history endpointHistory, hasLostSample bool) {
 	r.lastFailure = failure
 	if r.failureCount++; r.failureCount == 1 {
 		r.firstHistory, r.lastStartTime = history, startTime
@@ -88,9 +93,11 @@ func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, 
 	if r.lastStartTime = startTime; hasLaterReply && failure == errTimeout {
 		r.timeoutCount++
 	}
-	spuriousCount := history.spuriousFailureCount - r.firstHistory.spuriousFailureCount
+	if hasLaterReply {
+		r.passedCount++
+	}
 	switch r.isLastIsolated = false; {
-	case spuriousCount*minRepliesPerFailure > history.replyCount-r.firstHistory.replyCount:
+	case !hasLostSample && r.mayBeSpurious(history):
 		r.isolatedCount, r.refusalCount, r.hasPassedControl = 0, 0, false
 	case hasLaterReply:
 		if r.isLastIsolated = true; r.isolatedCount == 0 {
@@ -100,6 +107,13 @@ func (r *retryState) recordFailure(startTime, lastReplyStartTime time.Duration, 
 			r.refusalCount++
 		}
 	}
+}
+
+// mayBeSpurious reports whether the endpoint fails so often that it may have caused the ballot's failures by chance.
+func (r *retryState) mayBeSpurious(history endpointHistory) bool {
+	spuriousCount, replyCount := history.spuriousFailureCount-r.firstHistory.spuriousFailureCount, history.replyCount-r.firstHistory.replyCount
+	failureShare := float64(spuriousCount+1) / float64(spuriousCount+replyCount+2)
+	return spuriousCount*minRepliesPerFailure > replyCount && math.Pow(failureShare, float64(r.passedCount)) >= maxSpuriousProbability
 }
 
 func (r *retryState) drawBackoff(random *rand.Rand) time.Duration {

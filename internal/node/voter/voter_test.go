@@ -43,6 +43,8 @@ type fixture struct {
 	answers         sync.Map
 	openSubjects    []claim.Digest
 	hasForeignRival bool
+	// Until catchUpTime, the ledger is not current and lacks the rival.
+	catchUpTime time.Time
 }
 
 func (f *fixture) SaveAnswers(added map[claim.Digest][]byte, keptSubjects []claim.Digest) error {
@@ -106,7 +108,8 @@ func (f *fixture) startVoter(t *testing.T) {
 	f.voter = New(Config{
 		SaveOpenSubjects: func(subjects []claim.Digest) error { f.openSubjects = subjects; return nil },
 		WasInterrupted:   func(subject claim.Digest) bool { return slices.Contains(interrupted, subject) },
-		HasForeignRival:  func(claim.Digest, claim.Form, bool) bool { return f.hasForeignRival },
+		HasForeignRival:  func(claim.Digest, claim.Form, bool) bool { return f.hasForeignRival && time.Now().After(f.catchUpTime) },
+		HasCurrentLedger: func() bool { return time.Now().After(f.catchUpTime) },
 		LostSubjects:     f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
 		Deliver: func(vote *wire.Vote) { f.votes <- vote },
