@@ -263,6 +263,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
 - [A repeated call replaced a slow or cut denial with an approval](bugs/repeated-call-replaces-denial.md)
+- [Errors on other claims kept a failing ballot from abstaining](bugs/unreliable-endpoint-prevents-abstention.md)
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
 - [The scrub missed altered evidence](bugs/scrub-missed-altered-evidence.md)
 - [A silent holder: first a lost rationale, now a stop of eviction](bugs/silent-holder-stops-eviction.md)

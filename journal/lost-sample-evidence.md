@@ -16,7 +16,7 @@ Two biases remain: a kill or an outage hits slow samples more often, and an inte
 | Option | Why not |
 |---|---|
 | No excuse at all | A fault of all endpoints or a lost site sends its 2,000 claims in flight to a person, and a shared gateway that cuts 20% of the replies sends most claims. |
-| Mark a replacement in its vote, and let the ledger count it as an abstention beside another family's dissent | It would have held nearly all of the remaining claims below. But a tenth of all claims have a lone dissent, so each kill would send about 200 to a person, and a provider's hang of 25 s about 1,900. It also changes the votes, the records and both verifiers. **[The node now does this by itself](bugs/repeated-call-replaces-denial.md), except for hangs.** |
+| Mark a replacement in its vote, and let the ledger count it as an abstention beside another family's dissent | It would have held nearly all of the remaining claims below. But a tenth of all claims have a lone dissent, so each kill would send about 200 to a person, and a provider's hang of 25 s about 1,900. It also changes the votes, the records and both verifiers. **[The node now does this by itself](bugs/repeated-call-replaces-denial.md), except for the requests that are sent into a hang.** |
 | Request a `seed` | Strict servers refuse the member, and no response proves that it was honored, so it can excuse nothing. Not built. |
 | Control calls that always run | To see a fault of 1 s they need several calls a second on each node, for ever. Not built. |
 | Excuse consecutive failures whose repetitions succeed | That is sound only for independent samples, and a batch of claims can supply the evidence. Not built. |

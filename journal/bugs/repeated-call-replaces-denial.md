@@ -25,10 +25,22 @@ Single runs of `disputecheck -resample-always -seed 5`, with 660 disputed and 2,
 
 The last two rows differ by chance in the first column, so the kept rule can still pay about one such claim.
 
-**What remains.** The other family's dissent is not counted yet when the repetition ends, or all dissenters lose their answers, or the lost call timed out in a hang that also met the fixed claim.
-To count hangs would send a tenth of the claims of a provider's outage to a person, although such a request has rarely reached a model.
+**Fourth fix.** Two model testers showed that a repeated call still approved beside a dissent that was already certified. With their scripts on seven real nodes, every disputed claim was paid before, and none is now.
 
-**Cost.** See the design entry. A crash or an outage now also sends those of its calls in flight to a person on which another family dissents, which is about a tenth by the recorded answers. A waiver releases them in bulk.
+| Case | Cause | Fix |
+|---|---|---|
+| A restart during an outage | Only memory recorded an excused failure, and a release of the ballot dropped it. | The record is kept by subject, and saved in `open-calls.log`. |
+| A pause of the process | The cut counted as no loss at all. | It counts as a crash does. |
+| A partition | The node searched a stale ledger. | The approval waits until the node orders again and has the records that a quorum reports. |
+| An error with code 429 | It never counted as a loss, even beside a part of the reply. | That part makes it a cut. One that takes as long as the fastest answer, and at least 1 s, counts as a crash does. |
+
+The developer added the calls that are in flight at the onset of a hang: a timeout counts as a crash does if the endpoint gave any answer after that call's start. Only a virtual clock has run this.
+
+**What remains.** The other family's dissent is not counted yet when the repetition ends, or all dissenters lose their answers, or the lost call started after the endpoint's last answer and timed out in a hang that also met the fixed claim.
+An idle node's only call is such a one. After a restart, a repeated call yields to a dissent, but no longer to an abstention.
+To count those timeouts would send a tenth of the claims of a provider's outage to a person, although such a request has rarely reached a model.
+
+**Cost.** See the design entry. A crash, a pause, an outage or a slow `429` now also sends those of its calls in flight to a person on which another family dissents, which is about a tenth by the recorded answers. A waiver releases them in bulk.
 A busy node appends to `open-calls.log` four times a second.
 
-**Test.** `TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestOutageReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestForeignRivalIsFoundInTheTallyAndInTheRecord`, `TestFailureThatSelectsDenialsYieldsNoApproval`, `TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt`, `TestDrainVotesOnTheOpenCallsAndStartsNoOther`, `TestDefaultTimeoutOutlastsTheExpiry`, `TestReplyThatReplacesALostSampleMayOnlyDeny`, `TestSurplusBallotKeepsItsCallAndItsLostSample`; the mutant `approval-replaces-lost-sample`.
+**Test.** `redraw_test.go` in `internal/node/voter`, `TestPartitionedReplicaHasNoCurrentLedgerUntilItHasCaughtUp`, `TestErrorBesideAPartOfTheReplyReportsThatPart`, `TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestOutageReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestForeignRivalIsFoundInTheTallyAndInTheRecord`, `TestFailureThatSelectsDenialsYieldsNoApproval`, `TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt`, `TestDrainVotesOnTheOpenCallsAndStartsNoOther`, `TestDefaultTimeoutOutlastsTheExpiry`, `TestReplyThatReplacesALostSampleMayOnlyDeny`, `TestSurplusBallotKeepsItsCallAndItsLostSample`; the mutant `approval-replaces-lost-sample`.

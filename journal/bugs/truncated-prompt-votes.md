@@ -53,7 +53,22 @@ A tester found that the first prompt alone was a poor baseline: with slow padded
 A further tester then made a truncated prompt of a new length the baseline, and 301 of 301 truncated claims were paid. Such a prompt now becomes a sample only after a padded one, which the second of its length starts in the background. The same case then paid 8, and with padded prompts of 35 s, 3 of 250 whole claims expired.
 On four real nodes, a prompt that lost about a seventh of its text committed before, and now aborts.
 
-**Still open.** A prompt votes until one loses more than 3% plus the spread of the recent ones, and so do those of a new length soon after a start, until that padded prompt has returned. A whole prompt that waits by chance can expire if its padded prompt is slow. Its response equals that of a whole prompt with longer tokens, so only the request for each call that was rejected above can tell. The counting proxy is unchanged.
+**The first prompts.** The node's very first long prompt still became the baseline untested. If the server held less than `context_tokens` at the start, 300 of 300 truncated claims were paid, so a restart also undid a detection.
+The developer and a model tester found this independently. A reply that no sample can judge now waits for a padded prompt that overlaps or follows its call, unless it is the first one and the context was measured within 10 minutes.
+The wait ends at four fifths of the expiry, or before `request_timeout_ms`. A server that truncates reads at most twice as much of the padded prompt as of the claim, so it is not much slower.
 
-**Test.** `TestReducedContextIsDetected`, `TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld`, `TestCountThatOmitsCachedTokensVotesAfterOnePaddedPrompt`, `TestSlightlyReducedContextIsDetectedAtOnce`, `TestTruncatedPromptOfANewLengthIsNoBaseline`, `TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts`.
-Expected to fail: `TestContextThatShrinksByOnePercentIsDetectedAtOnce`.
+| Four real nodes, single runs | Before | After |
+|---|---|---|
+| Truncated claims paid: the context shrinks after ten prompts, or before the start | 8 of 301, 300 of 301 | none; the first 21 abort |
+| 250 whole claims with calls of 0.5 to 8 s: expired, p99 | | 0, 8.3 s |
+| The same with calls of 7.5 s | 0, 8.1 s | 0, 16.7 s |
+| The same with padded prompts of 35 s, or that hang | 1 and 9 expired | 0 and 0, with a p90 of 15 to 16 s |
+
+A bound of 15 s after the reply let 26 and 29 of those last claims expire. Comparing with the samples alone, which lag while a padded prompt is slow, let 21 expire.
+
+**Cost.** About three padded prompts at each start, also under a declared context, and up to twice the latency for the long claims that meet them.
+
+**Still open.** A prompt votes until one loses more than 3% plus the spread of the recent ones. So does a first prompt whose padded prompt fails or outlasts that bound; without the bound, about a tenth of the whole claims above expired. A whole prompt that waits by chance can expire if its padded prompt is slow. Its response equals that of a whole prompt with longer tokens, so only the request for each call that was rejected above can tell. The counting proxy is unchanged.
+
+**Test.** `TestReducedContextIsDetected`, `TestSlightTruncationAtAUsualContextSizeIsDetectedOnceTheResultIsOld`, `TestCountThatOmitsCachedTokensVotesAfterOnePaddedPrompt`, `TestSlightlyReducedContextIsDetectedAtOnce`, `TestTruncatedPromptOfANewLengthIsNoBaseline`, `TestFirstLongPromptDoesNotVoteIfTheServerHoldsLessThanExpected`, `TestSlowPaddedPromptDelaysNoFirstPromptBeyondItsTimeouts`, `TestWholePromptsOfVaryingDensityCauseFewPaddedPrompts`.
+Expected to fail: `TestContextThatShrinksByOnePercentIsDetectedAtOnce`, and the first prompt of `TestPromptThatHasVotedBeforeItsSlowPaddedPromptIsNoBaseline`.

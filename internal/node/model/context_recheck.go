@@ -98,7 +98,7 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 	case exchange.promptTokenCount < minDoubtfulTokens:
 	case len(c.samples) == 0 && query.isRecentlyMeasured || exchange.getDensity() <= densityMargin*c.getMaxDensity() || c.isDoubtful(exchange):
 		c.recordDensity(exchange)
-	case c.last.wordCount >= wordCount && !c.last.endTime.Before(startTime):
+	case c.last.wordCount >= wordCount && (c.last.endTime.After(startTime) || c.last.startTime.Equal(startTime)):
 		// A padded prompt has overlapped or followed the call.
 		c.recordDensity(exchange)
 	case query.mayWait:

@@ -254,3 +254,17 @@ func TestResponseThatIsCutAnywhereIsAPartialReply(t *testing.T) {
 		}
 	}
 }
+
+func TestErrorBesideAPartOfTheReplyReportsThatPart(t *testing.T) {
+	for body, hasPartialReply := range map[string]bool{
+		`{"choices":[{"message":{"content":"{\"verdict\":\"de"},"error":{"code":429}}]}`: true,
+		`{"error":{"code":429},"choices":[{"message":{"reasoning":"The claim"}}]}`:       true,
+		`{"choices":[{"message":{"content":""},"error":{"code":429}}]}`:                  false,
+		`{"error":{"code":429},"choices":[{"message":{"content":null}}]}`:                false,
+	} {
+		_, err := askWithNarrative(openModel(t, defaultSettings, serveInOrder(response{body: body})), "Dent.")
+		failure, isFailure := errors.AsType[*model.EndpointError](err)
+		require.True(t, isFailure && failure.IsRateLimited, "%s: %v", body, err)
+		require.Equal(t, hasPartialReply, failure.HasPartialReply, body)
+	}
+}

@@ -88,6 +88,11 @@ type message struct {
 	ReasoningContent jsontext.Value `json:"reasoning_content"`
 }
 
+func (m *message) hasOutput() bool {
+	isNonEmpty := func(value jsontext.Value) bool { return isPresent(value) && len(value) > len(`""`) }
+	return isNonEmpty(m.Content.Value) || isNonEmpty(m.Reasoning) || isNonEmpty(m.ReasoningContent) || m.Refusal != ""
+}
+
 // borrowedValue is raw JSON that refers to the decoded document, and is valid only as long as that.
 type borrowedValue struct{ jsontext.Value }
 
@@ -231,7 +236,7 @@ func isPresent(value jsontext.Value) bool { return len(value) > 0 && value.Kind(
 func (c *completion) addChunk(data []byte, isEvent bool) (decoded chunk, err error) {
 	switch err = jsonbound.Unmarshal(data, &decoded, jsontext.AllowInvalidUTF8(true)); {
 	case isPresent(decoded.Error):
-		return decoded, errorBody(decoded.Error)
+		return decoded, c.addError(&decoded, decoded.Error)
 	case err != nil:
 		return decoded, &EndpointError{Cause: ErrInvalidResponse, IsTransient: true, HasPartialReply: bytes.HasPrefix(bytes.TrimSpace(data), []byte("{"))}
 	case decoded.Model != "" && decoded.Model != c.model: // A gateway may fall back to another model in the middle of a stream.
@@ -244,13 +249,19 @@ func (c *completion) addChunk(data []byte, isEvent bool) (decoded chunk, err err
 	case err != nil || len(decoded.Choices) == 0:
 		return decoded, err
 	case isPresent(decoded.Choices[0].Error):
-		return decoded, errorBody(decoded.Choices[0].Error)
+		return decoded, c.addError(&decoded, decoded.Choices[0].Error)
 	case len(decoded.Choices) > 1 || decoded.Choices[0].Index > 0:
 		return decoded, &EndpointError{Cause: ErrMultipleChoices}
 	case isEvent:
 		return decoded, c.addMessage(&decoded.Choices[0].Delta, decoded.Choices[0].FinishReason)
 	}
 	return decoded, c.addMessage(&decoded.Choices[0].Message, decoded.Choices[0].FinishReason)
+}
+
+// addError returns the errorBody of reported, a member of decoded, which may also hold the part of the reply before the error.
+func (c *completion) addError(decoded *chunk, reported jsontext.Value) error {
+	c.hasBegun = c.hasBegun || len(decoded.Choices) > 0 && (decoded.Choices[0].Message.hasOutput() || decoded.Choices[0].Delta.hasOutput())
+	return errorBody(reported)
 }
 
 func (c *completion) addMessage(added *message, finishReason string) error {

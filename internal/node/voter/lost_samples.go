@@ -62,7 +62,7 @@ type RedrawCause int
 const (
 	// NoRedraw is the value of a ballot whose calls have drawn no sample.
 	NoRedraw RedrawCause = iota
-	// RedrawAfterInterruption follows a crash, a pause or the onset of a hang, which are unrelated to the claim.
+	// RedrawAfterInterruption follows a crash, a pause, the onset of a hang or a slow rate limit, which are unrelated to the claim.
 	// It therefore yields to another family's dissent, but not to its abstention.
 	RedrawAfterInterruption
 	// RedrawAfterFailure follows a call that the endpoint has ended in a way that can hide a sample.

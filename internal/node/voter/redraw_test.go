@@ -128,3 +128,16 @@ func TestClaimThatKeepsFailingOnAnUnreliableEndpointAbstainsBeforeTheReleaseTime
 		}
 	}
 }
+
+func TestRateLimitThatTakesAsLongAsAnAnswerIsRedrawn(t *testing.T) {
+	for latency, expectedCause := range map[time.Duration]RedrawCause{700 * time.Millisecond: NoRedraw, 3 * second: RedrawAfterInterruption} {
+		f := newQueueFixture(model.CallSettings{}, 2*second)
+		f.offerLiveLoad(1, minute)
+		f.runFor(2 * minute)
+		causes, rejected := f.recordRedrawCauses(), f.addBallot(Attempt{})
+		f.failCalls(latency, newRejection(0), func(call Call) bool { return call.Attempt == rejected.Attempt && !call.IsRetry })
+		f.runFor(minute)
+		require.True(t, rejected.isCast && !rejected.isAbstention)
+		require.Equal(t, expectedCause, causes[rejected.Attempt], latency)
+	}
+}

@@ -92,6 +92,10 @@ func (q *Queue) recordFailure(now time.Duration, failed *task, cause error) loss
 	}
 	q.breaker.recordFailure(now, failed, failure, kind)
 	if failure.IsRateLimited {
+		// A gateway can pass on a limit that has ended a sample. Its own rejections can be slow too, so this is no suspected loss.
+		if now-failed.permit.startTime-failure.ConnectionDelay >= max(maxSampleDuration, q.limiter.minLatency) {
+			q.losses.recordRedraw(failed, RedrawAfterInterruption)
+		}
 		if failed.attempt == nil {
 			q.limiter.throttle.confirmLimit(now)
 		}
