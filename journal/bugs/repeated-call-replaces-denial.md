@@ -34,6 +34,7 @@ The last two rows differ by chance in the first column, so the kept rule can sti
 | A partition | The node searched a stale ledger. | The approval waits until the node orders again and has the records that a quorum reports. |
 | An error with code 429 | It never counted as a loss, even beside a part of the reply. | That part makes it a cut. One that takes as long as the fastest answer, and at least 1 s, counts as a crash does. |
 
+A tester suspected, and a virtual clock confirmed, that the HTTP client sent the request again after a late `307` or `308`. One that takes 1 s or more is now a failed call.
 The developer added the calls that are in flight at the onset of a hang: a timeout counts as a crash does if the endpoint gave any answer after that call's start. Only a virtual clock has run this.
 
 **What remains.** The other family's dissent is not counted yet when the repetition ends, or all dissenters lose their answers, or the lost call started after the endpoint's last answer and timed out in a hang that also met the fixed claim.
@@ -43,4 +44,4 @@ To count those timeouts would send a tenth of the claims of a provider's outage 
 **Cost.** See the design entry. A crash, a pause, an outage or a slow `429` now also sends those of its calls in flight to a person on which another family dissents, which is about a tenth by the recorded answers. A waiver releases them in bulk.
 A busy node appends to `open-calls.log` four times a second.
 
-**Test.** `redraw_test.go` in `internal/node/voter`, `TestPartitionedReplicaHasNoCurrentLedgerUntilItHasCaughtUp`, `TestErrorBesideAPartOfTheReplyReportsThatPart`, `TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestOutageReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestForeignRivalIsFoundInTheTallyAndInTheRecord`, `TestFailureThatSelectsDenialsYieldsNoApproval`, `TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt`, `TestDrainVotesOnTheOpenCallsAndStartsNoOther`, `TestDefaultTimeoutOutlastsTheExpiry`, `TestReplyThatReplacesALostSampleMayOnlyDeny`, `TestSurplusBallotKeepsItsCallAndItsLostSample`; the mutant `approval-replaces-lost-sample`.
+**Test.** `redraw_test.go` in `internal/node/voter`, `TestPartitionedReplicaHasNoCurrentLedgerUntilItHasCaughtUp`, `TestErrorBesideAPartOfTheReplyReportsThatPart`, `TestClientFollowsNoLateRedirectThatRepeatsTheRequest`, `TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestOutageReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestForeignRivalIsFoundInTheTallyAndInTheRecord`, `TestFailureThatSelectsDenialsYieldsNoApproval`, `TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt`, `TestDrainVotesOnTheOpenCallsAndStartsNoOther`, `TestDefaultTimeoutOutlastsTheExpiry`, `TestReplyThatReplacesALostSampleMayOnlyDeny`, `TestSurplusBallotKeepsItsCallAndItsLostSample`; the mutant `approval-replaces-lost-sample`.

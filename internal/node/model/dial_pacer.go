@@ -46,7 +46,7 @@ func newDialPacer(transport *http.Transport) *dialPacer {
 }
 
 func (p *dialPacer) RoundTrip(request *http.Request) (*http.Response, error) {
-	request = refuseLateRepeat(request)
+	request, refuseLateRedirect := refuseLateRepeat(request)
 	var wait atomic.Pointer[connectionWait]
 	endWait := func() {
 		if current := wait.Load(); current != nil {
@@ -66,6 +66,7 @@ func (p *dialPacer) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := p.Transport.RoundTrip(request.WithContext(ctx))
 	if err == nil {
 		p.isMultiplexed.Store(response.ProtoMajor == 2)
+		refuseLateRedirect(response)
 	}
 	return response, err
 }

@@ -60,3 +60,32 @@ func TestTransportRepeatsNoRequestWhoseAnswerMayHaveBeenDrawn(t *testing.T) {
 		})
 	}
 }
+
+func TestClientFollowsNoLateRedirectThatRepeatsTheRequest(t *testing.T) {
+	for _, test := range []struct {
+		delay                  time.Duration
+		status, expectedStatus int
+	}{
+		{2 * MinSampleDuration, http.StatusTemporaryRedirect, http.StatusOK},
+		{2 * time.Second, http.StatusTemporaryRedirect, http.StatusTemporaryRedirect},
+		{2 * time.Second, http.StatusPermanentRedirect, http.StatusPermanentRedirect},
+		{2 * time.Second, http.StatusSeeOther, http.StatusOK},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			s := startDistantServer(t, 100, func(server *http.Server) {
+				server.Handler = http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+					if _, _ = io.Copy(io.Discard, request.Body); request.URL.Path != "/next" {
+						time.Sleep(test.delay)
+						http.Redirect(writer, request, "/next", test.status)
+					}
+				})
+			})
+			defer s.client.CloseIdleConnections()
+			defer s.CloseClientConnections()
+			response, err := s.client.Post("https://example.com", "application/json", strings.NewReader("{}"))
+			require.NoError(t, err)
+			require.NoError(t, response.Body.Close())
+			require.Equal(t, test.expectedStatus, response.StatusCode, "%+v", test)
+		})
+	}
+}
