@@ -15,7 +15,18 @@
 **Failed attempt.** A build that splits the gap at the entry of any one peer copied the sole holder's entries. In the simulation, one forged response then left the new disk with the forged entry and none of the 11 below it, although three peers held them.
 The unchanged build fetched all 12 genuine entries in that run.
 
+**Second failed attempt.** A build trusted one peer's entry only once every other peer had said that it lacks it, so that no honest copy could be displaced. The simulation had four replicas, of which three had new disks:
+
+| The sole holder | Entries on each new disk, of 12 | After a further minute of genuine responses |
+|---|---|---|
+| is honest | 12 genuine | the same |
+| sends another chain | 12 forged | the same, and none counts as missing |
+
+Three honest nodes then agree on the forgery, so every later disk would trust it under the rule of more than f. By the code, an imported entry also writes the rows that locate tallies and votes, and its time can make retention delete all entries before it.
+One faulty replica would thus corrupt the honest ones, whereas now the entries stay on their holder and the gap is reported. It was not kept.
+
 **Fix left to try.** None for those entries in an existing archive: its certified state commits to them only through the lost entry, so a new disk cannot tell f honest holders from f liars with another chain.
+An earlier certified snapshot has the digest of an earlier entry, but the nodes have deleted those snapshots.
 A Merkle tree over the archive would protect later entries. It changes the replicated state and was not built.
 
 **The audits can still be saved.** An archiver verifies each bundle against its certified decision, so it needs no chain. In one run with four nodes, three were wiped and a newer entry was corrupt on the fourth.
