@@ -226,7 +226,7 @@ membership-7 does not set `added_addresses`, which its fix needs. Of the limits,
 - [catch-up-limit](catch-up-limit.md): Why late votes alone limit the responses to a recovering node.
 - [promise-check-4](promise-check-4.md): Those schedules for rules version 4, on one machine at lower rates.
 - [promise-check-5](promise-check-5.md): One recorded run with all faults for rules version 5, the archive, membership and erasure, and the bugs that it found.
-- [reproductions](reproductions.md): The scripts of earlier bugs and the upgrades from each release, on rules version 5.
+- [reproductions](reproductions.md): Each script of an earlier bug that does not pass on rules version 6, and the upgrades to version 5.
 - [deployment](deployment.md): Following the deployment page on real systemd.
 - [documented-limits](documented-limits.md): Documented limits that were faults, and a rehearsal of the runbooks.
 - [design-review](design-review.md): A review of layout, duplication and names.
