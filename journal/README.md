@@ -435,6 +435,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A failed padded prompt discarded a denial](bugs/failed-recheck-discards-reply.md)
 - [A draft in a failed stream was paid](bugs/failed-stream-counted-as-complete.md)
 - [An open blind review kept an erased narrative](bugs/blind-review-misses-erasure.md)
+- [The console hid the denials that held a retry](bugs/console-hides-late-denials.md)
 - [A lost machine with one of two gateways fired no alert, and three alerts came late](bugs/lost-machine-fires-no-alert.md)
 - [Ballots that kept failing stopped all other late ballots](bugs/failing-ballots-fill-late-window.md)
 - [The record of false token counts never expired](bugs/false-counts-never-expire.md)

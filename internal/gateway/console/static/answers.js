@@ -24,14 +24,25 @@ const renderDifferences = (participants) => {
     ` ${members.length > 1 ? "Replicas" : "Replica"} ${members.map(({ replica }) => replica.index).join(", ")}: ${answer}`)));
 };
 
+/** @type {(text: string | undefined) => Child} */
+const renderClipped = (text) => text && createElement("bdi", { class: "clipped", title: text }, text);
+
+/**
+ * Labels each column of panel with the family in which its replica voted. The status has only the current families.
+ * @type {(panel: HTMLElement, participants: Participant[], timeline: Timeline) => void}
+ */
+export const showRecordedFamilies = (panel, participants, { certified, reported }) => panel.querySelectorAll("thead .clipped").forEach((label, column) => {
+  const { index, family } = participants[column].replica;
+  const recorded = [...certified.ballots, ...reported?.ballots ?? []].find(({ replica }) => replica === index)?.family;
+  if (recorded && recorded !== family) label.replaceWith(/** @type {HTMLElement} */ (renderClipped(recorded)));
+});
+
 /** @type {(participants: Participant[], bundle: AuditBundle) => HTMLElement} */
 export const renderAnswers = (participants, bundle) => {
   /** @type {(heading: Child, renderCell: (participant: Participant) => Child) => HTMLElement} */
   const renderRow = (heading, renderCell) => createElement("tr", {},
     createElement("th", { scope: "row" }, heading),
     participants.map((participant) => createElement("td", { class: participant.role }, renderCell(participant))));
-  /** @type {(text: string | undefined) => Child} */
-  const renderClipped = (text) => text && createElement("bdi", { class: "clipped", title: text }, text);
   /** @type {(label: string, ballotIndex: number) => Child} */
   const renderBallotRows = (label, ballotIndex) => {
     const cast = participants.flatMap(({ ballots }) => ballots.at(ballotIndex) ?? []);

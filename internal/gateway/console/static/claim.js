@@ -2,7 +2,7 @@
 
 import { renderActions } from "./actions.js";
 import { renderAmounts } from "./amounts.js";
-import { renderAnswers, renderRationales } from "./answers.js";
+import { renderAnswers, renderRationales, showRecordedFamilies } from "./answers.js";
 import { addQuery, fetchJSON, fetchText, getCommittee, hasStatus } from "./api.js";
 import { describeCause } from "./codes.js";
 import { applyFinalization, getClaimLocation, isFinalDenial, isValidClaimID, renderClaimLink, renderOutcome, summarizeAnswer, summarizeDecision } from "./decisions.js";
@@ -155,6 +155,7 @@ const loadAttempt = async (result, history, resolution, token, page) => {
   /** @type {AuditBundle | undefined} */
   const bundle = bundleText && JSON.parse(bundleText);
   const participants = bundle ? listParticipants(bundle, decision, status.replicas) : [];
+  const answersPanel = bundle && renderAnswers(participants, bundle);
   const attempts = history.results.filter((other) => other.decision.claim_id === decision.claim_id).map((other) => other.decision.attempt);
   const terms = bundle?.claim ?? decision.terms;
   const isOpen = decision.sequence === findOpenDecision(history)?.sequence;
@@ -183,12 +184,12 @@ const loadAttempt = async (result, history, resolution, token, page) => {
     absenceReason && createElement("p", { id: "no-audit", class: "banner neutral" }, absenceReason),
     createElement("div", { class: review.length > 0 ? "columns two" : "page" },
       terms && renderClaim(terms), review.length > 0 && createElement("div", { class: "page" }, review)),
-    bundle && [renderAnswers(participants, bundle), renderAmounts(participants, decision), renderRationales(participants)],
+    bundle && [answersPanel, renderAmounts(participants, decision), renderRationales(participants)],
     renderHistory(history, query),
     createElement("div", { class: "columns two" },
       renderCertificate(result, bundleText), renderEvidence(committee, page)),
     // It grows when it has loaded, which would move every link and button below it.
-    renderTimeline(decision, page),
+    renderTimeline(decision, page, (timeline) => answersPanel && showRecordedFamilies(answersPanel, participants, timeline)),
   ];
 };
 

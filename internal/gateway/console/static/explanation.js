@@ -83,13 +83,18 @@ export const renderHold = (decision, history, isOpen) => {
   if (!decision.hold || decision.hold === "awaiting_ballots") return null;
   const resolutionEvent = history.resolutions.findLast(({ record }) => record.sequence < decision.sequence);
   const resolution = resolutionEvent?.record;
-  const dispute = listEffects(history).findLast((earlier) =>
-    earlier.sequence < decision.sequence && earlier.sequence > (resolution?.sequence ?? 0) && (earlier.explanation?.disagreement || ballotHolds.includes(earlier.hold)));
+  const unresolved = listEffects(history).filter(({ sequence }) => sequence < decision.sequence && sequence > (resolution?.sequence ?? 0));
+  const dispute = unresolved.findLast((earlier) => earlier.explanation?.disagreement || ballotHolds.includes(earlier.hold));
+  // No record has the late ballots of an abort.
+  const incompleteAborts = unresolved.filter(({ outcome, ballots }) => !dispute && decision.hold === "earlier_dissent" && outcome === "abort" && ballots?.missing?.length);
   return createPanel("hold", `Why this decision ${isOpen ? "is" : "was"} held`, isOpen && "It has not changed the total.", createDefinitions([
     ["Cause", disputeExplanations[decision.hold]],
     ["Total now", isOpen && createElement("span", { "data-current": true }, formatCents(computeTotalCents(history)))],
     ["Held decision", [summarizeAnswer(decision), " ", createElement("code", {}, decision.reason_codes?.join(", "))]],
     ["Earlier dissent", dispute && [renderClaimLink(dispute.claim_id, { attempt: String(dispute.attempt) }), `, attempt ${dispute.attempt}: ${disputeExplanations[dispute.hold ?? ""] ?? describeObstacle(dispute)}`]],
+    ["Earlier ballots", incompleteAborts.length > 0 && incompleteAborts.map((aborted) => createElement("div", {},
+      renderClaimLink(aborted.claim_id, { attempt: String(aborted.attempt) }),
+      `, attempt ${aborted.attempt}: Ballots that arrived after this abort count too. Read them before you decide.`))],
     ["Last resolution", resolution && [
       `${summarizeDecision(resolution)} `, createElement("code", {}, resolution.reason_codes.join(", ")),
       createElement("div", { class: "muted" }, [resolution.submitter.token_name, formatDateTime(resolution.time)].filter(Boolean).join(", ")),

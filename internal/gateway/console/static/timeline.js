@@ -30,13 +30,14 @@ const renderContent = ({ certified, reported }) => {
 
 /**
  * The panel loads by itself, so that it does not delay an adjuster's form.
- * @type {(decision: Decision, page: PageContext) => HTMLElement}
+ * @type {(decision: Decision, page: PageContext, applyTimeline: (timeline: Timeline) => void) => HTMLElement}
  */
-export const renderTimeline = ({ claim_id: claimID, attempt }, page) => {
+export const renderTimeline = ({ claim_id: claimID, attempt }, page, applyTimeline) => {
   const content = createElement("div", {}, "Loading…");
   page.repeatRefresh(async () => {
     const timeline = await fetchJSON(`claims/${encodeURIComponent(claimID)}/timeline?attempt=${attempt}`, page.signal);
     content.replaceChildren(createElement("div", { class: "page" }, renderContent(timeline)));
+    applyTimeline(timeline);
     return true;
   }, (message) => content.replaceChildren(...createTextNodes(`${message} The console keeps trying.`)));
   return createPanel("timeline", "Timeline", "The times are certified, except that * marks a replica's own report", content);
