@@ -149,6 +149,22 @@ func TestSegmentThatThePeersHaveEvictedIsNotLost(t *testing.T) {
 	}
 }
 
+func TestEvictedSegmentIsNotLostWhileAllLedgersReplay(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := startTestCommittee(t, 4)
+		for _, replica := range committee.replicas {
+			replica.SetLedgerState(clusterview.LedgerState{RetentionHorizon: time.Unix(0, 3)})
+		}
+		synctest.Wait()
+		committee.stopReplicas(0, 1, 2, 3)
+		// No holder has a shard of either segment, and each restarts with the cutoff 0.
+		committee.voted = []savedText{{locator: codec.Locator{Segment: 1}}, {locator: codec.Locator{Segment: 5}}}
+		committee.startReplicas(1, 2, 3, 0)
+		require.Equal(t, repair.Redundancy{LostCount: 1}, committee.waitForVerifiedRedundancy(0).Redundancy)
+	})
+}
+
 func TestRetentionErasesFewExpiredShardsOfALargeFile(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -237,9 +237,13 @@ func (s *scanner) scanBatch(segments []*wire.ShardSummary) (last *codec.SegmentI
 	if err != nil {
 		return nil
 	}
+	droppedCutoff, err := s.store.GetDroppedCutoff()
+	if err != nil {
+		return nil
+	}
 	for index, result := range collections {
 		// This node's cutoff may have risen during the download, or may lag behind that of its peers.
-		isCounted := missing[index].isRequired && missing[index].segment.GetSegment() >= s.GetRetentionCutoff() && !result.IsDropped()
+		isCounted := missing[index].isRequired && missing[index].segment.GetSegment() >= max(s.GetRetentionCutoff(), droppedCutoff) && !result.IsDropped()
 		switch {
 		case isStored[index], result.IsComplete:
 		case !result.IsSettled() && !missing[index].needsRelay && result.AnswerCount+relayed.Count() < s.GetQuorum():

@@ -34,6 +34,8 @@ const (
 	prefixRequired = 'n'
 	// file (8) -> the cutoff (8) below which retention is deleting the records of that file
 	prefixDrop = 'x'
+	// no key -> the highest cutoff (8) of DropSegments
+	prefixDroppedCutoff = 'u'
 	// no key -> a cursor (8) of the votes, which only earlier releases store
 	prefixVoteCursor = 'w'
 	// no key -> random bytes (8), which distinguish this index from one that it has replaced

@@ -17,7 +17,12 @@ const DefaultFileBytes = 64 << 20
 
 // DropSegments frees the disk space of the segments with numbers below cutoff.
 func (s *Store) DropSegments(ctx context.Context, cutoff uint64) error {
-	err := s.writeRows(func(batch kv.Batch) {
+	droppedCutoff, err := s.GetDroppedCutoff()
+	if err != nil {
+		return err
+	}
+	err = s.writeRows(func(batch kv.Batch) {
+		batch.Put(newKey(prefixDroppedCutoff), binary.BigEndian.AppendUint64(nil, max(cutoff, droppedCutoff)))
 		batch.DeleteRange(newKey(prefixRequired), newRequiredKey(codec.SegmentID{Number: cutoff}))
 	})
 	if err != nil {
@@ -31,6 +36,16 @@ func (s *Store) DropSegments(ctx context.Context, cutoff uint64) error {
 		err = s.compactFile(number, cutoff)
 	}
 	return err
+}
+
+// GetDroppedCutoff returns the highest cutoff of DropSegments, also of an earlier process. The cutoff of the ledger
+// is lower while a restarted node executes its blocks again.
+func (x *index) GetDroppedCutoff() (uint64, error) {
+	value, err := x.getValue(newKey(prefixDroppedCutoff))
+	if value == nil || err != nil {
+		return 0, err
+	}
+	return binary.BigEndian.Uint64(value), nil
 }
 
 // listFilesBefore returns the files that hold a segment below cutoff, and those that were created
