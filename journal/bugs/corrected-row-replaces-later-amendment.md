@@ -10,6 +10,7 @@
 - An invalid row that names no history stops all later amendments.
 - Before it submits a regular file, `submit` reads each history with several amendments in it, and fails a new row that precedes a decided one. It waits for undecided attempts first, which a second tester found missing. That also covers a forgotten row, and a typing error that gives another valid ID.
 - A third tester let the spreadsheet spoil the later row, which the look-ahead skipped. A decided amendment that no valid row lists now counts as the last invalid row that may be of its history.
+- A fourth tester deleted that row's ID cell, or cut the file inside the ID, and another text passed for the ID. A row that is cut off or shifted may now be of any history, unless it names an amendment (`TestLaterRowThatHasLostItsIDMayBeADecidedAmendment`). So may a footer with fewer cells than the header.
 - With a pipe, or a token without `read`, it cannot look ahead. It then reports an inversion from the results' sequences, and exits with 1.
 
 **Limit.** In that last case the wrong amount is owed until a person acts. At the corrected row, a pipe that lists the later amendment next has the same bytes as one that omits it, which is valid input.

@@ -49,7 +49,9 @@ The first version also refused `27-AUTO-1001`, a regression. A word between numb
 
 **What remains.** A user who writes the prefix before an ID that is already converted, such as `id:2027.1`, names a new claim, as in JSON; integers and words are then searched.
 So are decimals and 16-digit IDs, but only equal content fails their row, because `7.1` and `7.10` can be neighbors in a sequence. `TestPrefixBeforeAConvertedDecimalOfAnEditedRowIsNotPaidAgain` is expected to fail. Longer IDs have too many sources.
-The search for a plain `4711` misses a `0004711` that arrives at the same moment as JSON or with the prefix, and notations that it does not list, such as `4711.0` or over 16 characters.
+The search for a plain `4711` misses a `0004711` that arrives at the same moment as JSON or with the prefix, and notations that it does not list, such as `4711.0` or over 20 characters.
+A tester paid `00000000000004711` and `12E03` again as `4711` and `12000`, so the padding went from 16 to 20 characters, and exponents may have two digits. That costs four more reads for each numeric row.
+All paddings would cost 120 reads, and the notations with a fraction or an exponent run into the thousands. Refusing every plain integer ends the bug only until its user adds the prefix. `TestIDWithMoreThanTwentyDigitsIsNotPaidAgain` is expected to fail.
 An ID such as `POL-12` is accepted although some locale may take it for a date; the form that a spreadsheet then writes is refused.
 
 **Tests.** `TestIDThatASpreadsheetRewritesNeedsThePrefix`, `TestEachAcceptedNumberReadsBackUnchanged`, `TestConvertedIDIsNotPaidAgain`, `TestPrefixBeforeAConvertedDecimalIsNotPaidAgain` and `TestIDConvertedInAnotherLanguageIsNotPaidAgain` in `internal/cli/batch`.

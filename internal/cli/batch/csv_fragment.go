@@ -23,7 +23,8 @@ func (r *csvReader) readWholeRow() (Row, error) {
 		row.possibleIDs[index] = strings.TrimPrefix(strings.TrimSpace(id), textIDPrefix)
 	}
 	if err != nil || row.Err != nil {
-		row.isFragment = r.isFragment
+		isCutOff := len(r.lastCells) < len(r.columns)
+		row.isFooter, row.mayLackID = r.isFragment && !isCutOff, isCutOff || r.countAlignedCells(r.lastCells) < minAlignedCells
 		return row, err
 	}
 	const advice = "line, which is not a claim; put that line inside the cell's quotes, or correct or remove it"

@@ -18,8 +18,8 @@ import (
 // A cluster can hold 0004711 from JSON, from an earlier release or from a cell with textIDPrefix, and a CSV row can then
 // have 4711. The aliases of an ID are the other notations of its integer or word. They are looked up before its submission.
 
-// maxAliasLength bounds the number of leading zeros in the aliases of an ID.
-const maxAliasLength = spreadsheetDigitCount + 1
+// maxAliasLength bounds the padding of an ID's aliases, each of which costs a read. It is the width of a 64-bit integer.
+const maxAliasLength = 20
 
 var (
 	groupedIDPattern = regexp.MustCompile(`^[1-9][0-9]{0,2}(?:\.[0-9]{3})+$`)
@@ -65,8 +65,9 @@ func listNotations(normalizedID string) []string {
 		notations = append(notations, paddedID)
 	}
 	for end := len(normalizedID) - 1; end > 0 && normalizedID[end] == '0'; end-- {
-		exponent := strconv.Itoa(len(normalizedID) - end)
-		notations = append(notations, normalizedID[:end]+"E"+exponent, normalizedID[:end]+"e"+exponent)
+		for _, format := range []string{"%sE%d", "%se%d", "%sE%02d", "%se%02d"} {
+			notations = append(notations, fmt.Sprintf(format, normalizedID[:end], len(normalizedID)-end))
+		}
 	}
 	return notations
 }

@@ -59,32 +59,34 @@ func (g *committingGateway) submitCSV(t *testing.T, rows ...string) (rowErrors [
 
 func TestConvertedIDIsNotPaidAgain(t *testing.T) {
 	for original, convertedIDs := range map[string][]string{
-		"0004711":             {"4711", "04711", "4711.0"},
-		"4711":                {"0004711"},
-		"000":                 {"0"},
-		"0000000000004711":    {"4711"},
-		"2027.100":            {"2027.1"},
-		"123456789012":        {"1.23457E+11", "1.23456789012E11", "123457000000"},
-		"1234567890123456":    {"1234567890123450", "1234567890123460"},
-		"1234567890123456789": {"1234567890123450000", "1234567890123460000"},
-		"12E3":                {"12000.0", "1.20E+04", "12000", "12.000"},
-		"120e2":               {"12000"},
-		"12000":               {"12E3", "012E03"},
-		"88.":                 {"88"},
-		"88":                  {"88.", "088."},
-		"true":                {"TRUE", "True"},
-		"FALSE":               {"false", "fALSE"},
-		"0006001":             {"6.001"},
-		"6.001":               {"0006001", "6001"},
-		"01234567":            {"1.234.567"},
-		"12345678901234567":   {"12.345.678.901.234.500"},
-		"27E00123":            {"2.7E124"},
-		"1-2":                 {"2-Jan", "02.01.2027", "2027-01-02", "01-02-27"},
-		"2027-01":             {"Jan-27"},
-		"2027-08":             {"ago-27", "zzz-27"},
-		"2027-10":             {"Okt-27", "ott-27", "out-27", "oct.-27"},
-		"4-3":                 {"04-mrt", "04.Mrz", "04-mars", "03-avr.", "03-avr.-27"},
-		"MAR1":                {"1-Mar", "01-Mar-27"},
+		"0004711":              {"4711", "04711", "4711.0"},
+		"4711":                 {"0004711"},
+		"000":                  {"0"},
+		"0000000000004711":     {"4711"},
+		"00000000000000004711": {"4711"},
+		"12E03":                {"12000"},
+		"2027.100":             {"2027.1"},
+		"123456789012":         {"1.23457E+11", "1.23456789012E11", "123457000000"},
+		"1234567890123456":     {"1234567890123450", "1234567890123460"},
+		"1234567890123456789":  {"1234567890123450000", "1234567890123460000"},
+		"12E3":                 {"12000.0", "1.20E+04", "12000", "12.000"},
+		"120e2":                {"12000"},
+		"12000":                {"12E3", "012E03"},
+		"88.":                  {"88"},
+		"88":                   {"88.", "088."},
+		"true":                 {"TRUE", "True"},
+		"FALSE":                {"false", "fALSE"},
+		"0006001":              {"6.001"},
+		"6.001":                {"0006001", "6001"},
+		"01234567":             {"1.234.567"},
+		"12345678901234567":    {"12.345.678.901.234.500"},
+		"27E00123":             {"2.7E124"},
+		"1-2":                  {"2-Jan", "02.01.2027", "2027-01-02", "01-02-27"},
+		"2027-01":              {"Jan-27"},
+		"2027-08":              {"ago-27", "zzz-27"},
+		"2027-10":              {"Okt-27", "ott-27", "out-27", "oct.-27"},
+		"4-3":                  {"04-mrt", "04.Mrz", "04-mars", "03-avr.", "03-avr.-27"},
+		"MAR1":                 {"1-Mar", "01-Mar-27"},
 	} {
 		gateway := &committingGateway{}
 		_, err := gateway.PostClaim(t.Context(), newClaim(original), 0)
@@ -131,6 +133,14 @@ func TestIDThatASpreadsheetRewritesNeedsThePrefix(t *testing.T) {
 	for _, id := range []string{"0", "4711", "4711~1", "402701100001234", "2027-0001", "2027-000124", "CLM-1", "clm-2027", "c-12", "A0004711", "TRUE", "27-AUTO-1001", "7-HOME-12", "12-AB"} {
 		requirePrefixes(t, describeRows(csvHeader+formatCSVRow(id), ReadOptions{}), "row 2 "+id+": <nil>")
 	}
+}
+
+func TestIDWithMoreThanTwentyDigitsIsNotPaidAgain(t *testing.T) {
+	gateway := &committingGateway{}
+	_, err := gateway.PostClaim(t.Context(), newClaim(strings.Repeat("0", 17)+"4711"), 0)
+	require.NoError(t, err)
+	rowErrors := gateway.submitCSV(t, formatCSVRow("4711"))
+	knownissue.ExpectFailure(t, "spreadsheet-id-paid-twice.md", func(t testing.TB) { require.Error(t, rowErrors[0]) })
 }
 
 func TestInvalidRowWithThePrefixFailsItsHistory(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"maps"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -34,7 +35,11 @@ type listedHistory struct {
 	lastInvalidRow int
 }
 
-// listHistories also returns the number of the last invalid row that names no history, or 0.
+func isAmendmentID(id string) bool {
+	return claim.GetOriginalID(id) != id && claim.ValidateID(id) == nil
+}
+
+// listHistories also returns the number of the last invalid row that may belong to any history, or 0.
 func listHistories(rows iter.Seq2[Row, error]) (histories map[string]*listedHistory, lastUnattributedRow int) {
 	histories = make(map[string]*listedHistory)
 	rowNumber := 0
@@ -43,7 +48,8 @@ func listHistories(rows iter.Seq2[Row, error]) (histories map[string]*listedHist
 		if originalID := claim.GetOriginalID(row.ClaimID); err != nil || row.Err != nil {
 			// Submit reports err, after the rows before it.
 			originalIDs := row.listPossibleHistories()
-			if len(originalIDs) == 0 && (err != nil || !row.isFragment) {
+			mayLackID := len(originalIDs) == 0 || row.mayLackID && !slices.ContainsFunc(row.possibleIDs, isAmendmentID)
+			if mayLackID && (err != nil || !row.isFooter) {
 				lastUnattributedRow = rowNumber
 			}
 			for _, id := range originalIDs {

@@ -71,6 +71,8 @@ func TestAmendmentIsNotAdmittedAfterALaterRowThatHasBecomeInvalid(t *testing.T) 
 		{[]string{formatJSON("A~1"), `{"claim_id":"A~ 2"}`}, overtaken},
 		{[]string{formatJSON("A~1"), `{"claim_id":"#NAME?"}`}, overtaken},
 		{[]string{formatJSON("A~1"), `{"cl`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"B`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"B"}`}, map[string]string{}},
 		{[]string{formatJSON("A~1"), `{"claim_id":"B~2"}`}, map[string]string{}},
 		{[]string{`{"claim_id":"#NAME?"}`, formatJSON("A~1")}, map[string]string{}},
 		{[]string{formatJSON("A~2"), formatJSON("A~3"), `{"claim_id":"A~4"}`}, map[string]string{}},
@@ -87,6 +89,26 @@ func TestFooterIsNoLaterAmendment(t *testing.T) {
 	}
 	for lastLine, expectedCount := range map[string]int{",,965000,,,,,,\n": 0, formatCSVRow(""): 1} {
 		rows := ReadRows(strings.NewReader(csvHeader+formatCSVRow("CLM-A~2")+formatCSVRow("CLM-B")+lastLine), ReadOptions{})
+		overtaken, err := FindOvertakenAmendments(t.Context(), readHistory, rows, time.Minute)
+		require.NoError(t, err)
+		require.Len(t, overtaken, expectedCount, lastLine)
+	}
+}
+
+func TestLaterRowThatHasLostItsIDMayBeADecidedAmendment(t *testing.T) {
+	readHistory := func(context.Context, string) ([]verify.Result, error) {
+		return []verify.Result{{Decision: claim.Decision{ClaimID: "CLM-1000~2"}}}, nil
+	}
+	shiftedRow := strings.TrimPrefix(formatCSVRow(""), ",")
+	for lastLine, expectedCount := range map[string]int{
+		"CLM-1":                               1,
+		"CLM-1\n":                             1,
+		shiftedRow:                            1,
+		strings.TrimSpace(shiftedRow) + ",\n": 1,
+		"CLM-2000~1,2027":                     0,
+		strings.Replace(formatCSVRow("CLM-2000"), "2027-", "2027/13-", 1): 0,
+	} {
+		rows := ReadRows(strings.NewReader(csvHeader+formatCSVRow("CLM-1000~1")+formatCSVRow("CLM-3000")+lastLine), ReadOptions{})
 		overtaken, err := FindOvertakenAmendments(t.Context(), readHistory, rows, time.Minute)
 		require.NoError(t, err)
 		require.Len(t, overtaken, expectedCount, lastLine)

@@ -99,6 +99,7 @@ func parseJSONRow(location string, data []byte) Row {
 	for _, match := range claimIDPattern.FindAllSubmatch(data, -1) {
 		row.possibleIDs = append(row.possibleIDs, string(match[1]))
 		row.ClaimID = row.possibleIDs[0]
+		row.mayLackID = bytes.HasSuffix(bytes.TrimSpace(data), match[0])
 	}
 	return row
 }

@@ -55,8 +55,10 @@ type Row struct {
 	aliases, lossyAliases []string
 	// hasTextID is set if the CSV cell of ClaimID has textIDPrefix.
 	hasTextID bool
-	// isFragment is set if an invalid CSV row lacks the dates and amounts of a claim, as a footer does.
-	isFragment bool
+	// isFooter is set if an invalid CSV row has a cell for each heading, but lacks the dates and amounts of a claim.
+	isFooter bool
+	// mayLackID is set if an invalid row is cut off or shifted, so that possibleIDs may hold only other texts.
+	mayLackID bool
 }
 
 // listPossibleHistories returns the original IDs that an invalid row may have.
