@@ -252,6 +252,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [The addresses of added replicas could not be changed](bugs/copy-reaches-added-nodes.md)
 - [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
 - [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
+- [A payer's void cursor makes `accept-loss` refuse](bugs/void-cursor-blocks-accept-loss.md)
 - [Membership changes slowed the feeds](bugs/epochs-slow-the-feed.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
 - [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)

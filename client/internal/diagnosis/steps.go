@@ -143,8 +143,8 @@ func (o *observation) selectLossStep(source Node, introduction string) string {
 		return "`quorate admin accept-loss` was interrupted. Run it again."
 	case o.listByCause(wire.HaltCause_HALT_CAUSE_ABSENT_PARTIES) != nil:
 		return fmt.Sprintf("Too many disks were restored to rule out newer records. Start the nodes, and a gateway for each client key, that the nodes name. "+
-			"If one is lost, run `quorate admin accept-loss`, which keeps %d records.", o.draft.Size)
+			"If one is lost, run `quorate admin accept-loss`, which keeps %d records; %s.", o.draft.Size, o.draft.DescribeUndecidedClaims())
 	}
-	return fmt.Sprintf("%s `quorate admin accept-loss`, which keeps %d records and permanently voids any later ones, of which %d are known.",
-		introduction, o.draft.Size, o.assessLoss(o.draft.Size).CountVoidedRecords())
+	return fmt.Sprintf("%s `quorate admin accept-loss`, which keeps %d records and permanently voids any later ones, of which %d are known; %s.",
+		introduction, o.draft.Size, o.assessLoss(o.draft.Size).CountVoidedRecords(), o.draft.DescribeUndecidedClaims())
 }

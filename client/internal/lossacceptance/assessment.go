@@ -162,7 +162,8 @@ func (a *Assessment) CheckArchive(lostURLs []string) error {
 	if unreadErr == nil && a.shownSize > a.keptSize {
 		return fmt.Errorf("a gateway has shown the payments of %d records, according to its directory or a payer's cursor, and the nodes and their buckets %q hold %d, so a bucket is outdated or the archive has moved; "+
 			"stop the nodes, run `quorate restore --archive URL` with the current bucket and the node's --data for each, and start them; "+
-			"if it is lost, void the remaining records with `accept-loss --discard-archived-records`", a.shownSize, slices.Sorted(maps.Keys(a.buckets)), a.keptSize)
+			"if an earlier accepted loss has voided that cursor, stop its payer, and restart the gateways and then the nodes; "+
+			"if the bucket is lost, void the remaining records with `accept-loss --discard-archived-records`", a.shownSize, slices.Sorted(maps.Keys(a.buckets)), a.keptSize)
 	}
 	return unreadErr
 }

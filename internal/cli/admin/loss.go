@@ -88,6 +88,7 @@ func (s *Session) checkKeepsArchive(ctx context.Context, loss AcceptedLoss) erro
 	}
 	s.logger.Warn(fmt.Sprintf("the loss is known to void %d certified records", assessment.CountVoidedRecords()),
 		"committee", loss.Committee, "kept_record_count", loss.Acceptance.Size)
+	s.logger.Warn(loss.Acceptance.DescribeUndecidedClaims(), "committee", loss.Committee)
 	return nil
 }
 

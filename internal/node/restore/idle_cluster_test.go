@@ -115,6 +115,7 @@ func TestRestoreDiscardsAnUndecidedAttemptWhoseClaimIsLost(t *testing.T) {
 	c.destroyAllNodes()
 	c.restoreAndStartNodes()
 	c.startPayer("")
+	c.waitForNextStep("the loss discards the undecided attempts")
 	require.True(t, c.acceptLossAfterHalt("the texts of undecided claims").Acceptance.DiscardsAttempts)
 	c.decideClaims(1)
 	require.NotEqual(t, claim.Abort, c.results[5].Decision.Outcome)

@@ -266,6 +266,7 @@ func TestRestoreFinishesWithoutOneOfTwoBuckets(t *testing.T) {
 	require.True(t, isDelivered)
 	// A late ballot can add a record to those of the three claims.
 	require.Regexp(t, "known to void [3-9] certified records", output.String())
+	require.Contains(t, output.String(), "the undecided attempts, so clients must submit")
 
 	require.ErrorContains(t, c.takeOverBucket(false), "owns its other bucket")
 	require.EqualValues(t, 1, c.archiveLog(1).Generation)
@@ -540,4 +541,33 @@ func TestCursorOfAnEarlierOutageDoesNotBlockARestore(t *testing.T) {
 	}
 	c.startNodes()
 	require.Equal(t, archivedSize, c.acceptLossAfterHalt("lacks certified records").Acceptance.Size)
+}
+
+func (c *archivedCluster) waitForNextStep(expected string) {
+	session := c.openSession()
+	defer session.Close()
+	require.Eventually(c.t, func() bool {
+		reports, err := session.Diagnose(c.ctx)
+		return err == nil && strings.Contains(reports[0].NextStep, expected)
+	}, time.Minute, 100*time.Millisecond)
+}
+
+func TestPayerThatKeepsAVoidCursorDoesNotBlockARestore(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	c := startArchivedCluster(t)
+	c.decideClaims(5)
+	archivedSize := c.archiveLog(0).Checkpoint.Size
+	cursor := c.readPaymentsCursor(client.Options{Logger: c.logger}, archivedSize)
+	c.destroyAllNodes()
+	c.startPayer(strings.Replace(cursor, fmt.Sprintf(".%d-", archivedSize), ".1000000-", 1))
+	for nodeIndex := range c.Nodes {
+		_, err := c.restoreNode(nodeIndex)
+		require.NoError(t, err)
+	}
+	c.startNodes()
+	c.waitForNextStep("has voided that cursor, stop its payer")
+	session := c.openSession()
+	defer session.Close()
+	_, _, err := session.AcceptLoss(c.ctx, "")
+	knownissue.ExpectFailure(t, "void-cursor-blocks-accept-loss.md", func(t testing.TB) { require.NoError(t, err) })
 }

@@ -86,6 +86,16 @@ type EarlierLoss struct {
 // GetInheritedSize returns the number of kept records that provably no earlier loss has voided.
 func (a *LossAcceptance) GetInheritedSize() uint64 { return a.Size - a.VoidRecordCount }
 
+// DescribeUndecidedClaims tells an operator what becomes of the attempts without a decision. Kept records beyond
+// the commit discard them too, which the acceptance alone does not show.
+func (a *LossAcceptance) DescribeUndecidedClaims() string {
+	verb := "may discard"
+	if a.DiscardsAttempts {
+		verb = "discards"
+	}
+	return "the loss " + verb + " the undecided attempts, so clients must submit those claims again"
+}
+
 // GetLastKeptEpoch returns the epoch in which the generation starts.
 func (a *LossAcceptance) GetLastKeptEpoch() uint32 {
 	return a.EpochOffset + uint32(len(a.EpochDigests))
