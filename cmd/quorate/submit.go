@@ -98,10 +98,11 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 			return fmt.Errorf("--retry-aborted reads the whole input first, so nothing was submitted: %w", err)
 		}
 	}
-	if rows := batch.PreviewRows(input, f.read); rows != nil {
-		if f.submit.OvertakenAmendments, err = batch.FindOvertakenAmendments(command.Context(), gateway.GetDecidedHistory, rows, f.submit.RetryTimeout); err != nil {
-			return fmt.Errorf("read the histories that have several amendments in the file, before any submission: %w", err)
-		}
+	rows := batch.ReadRows(input, f.read)
+	if preview := batch.PreviewRows(input, f.read); preview == nil {
+		rows = batch.RefuseOvertakenAmendments(command.Context(), gateway.GetDecidedHistory, rows, f.submit.RetryTimeout)
+	} else if f.submit.OvertakenAmendments, err = batch.FindOvertakenAmendments(command.Context(), gateway.GetDecidedHistory, preview, f.submit.RetryTimeout); err != nil {
+		return fmt.Errorf("read the histories that have several amendments in the file, before any submission: %w", err)
 	}
 	rowCount := batch.CountRows(input, f.read)
 	if !command.Flags().Changed("bulk") {
@@ -111,7 +112,7 @@ func (f *submitFlags) submitInput(command *cobra.Command, input io.Reader) error
 		}
 	}
 	progress := batch.NewProgress(command.OutOrStdout(), command.ErrOrStderr(), rowCount)
-	err = batch.Submit(command.Context(), gateway, batch.ReadRows(input, f.read), f.submit, func(outcome batch.Outcome) error {
+	err = batch.Submit(command.Context(), gateway, rows, f.submit, func(outcome batch.Outcome) error {
 		return progress.ReportOutcome(outcome, writeOutcome)
 	})
 	rowErr := progress.Finish()

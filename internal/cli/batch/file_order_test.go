@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
@@ -130,16 +131,48 @@ func TestAmendmentsThatWereDecidedInAnotherOrderAreReported(t *testing.T) {
 	})
 }
 
-func TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow(t *testing.T) {
-	var admissions []string
+// submitCorrectedPipe submits a pipe that lists A~1, and after pause A~2, which an earlier run has decided. The pipe ends only after its rows are reported.
+func submitCorrectedPipe(t *testing.T, pause time.Duration) (admissions []string) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := newFakeGateway(injectNothing)
-		for _, lines := range [][]string{{formatJSON("A"), formatJSON("A~2")}, {formatJSON("A"), formatJSON("A~1"), formatJSON("A~2")}} {
-			_, err := collectOutcomes(t.Context(), gateway, readLines(lines...))
-			require.NoError(t, err)
+		_, err := collectOutcomes(t.Context(), gateway, readLines(formatJSON("A"), formatJSON("A~2")))
+		require.NoError(t, err)
+		readHistory := func(_ context.Context, claimID string) ([]verify.Result, error) {
+			if claimID != "A" {
+				return nil, client.ErrNotFound
+			}
+			return []verify.Result{{Decision: claim.Decision{ClaimID: "A"}}, {Decision: claim.Decision{ClaimID: "A~2"}}}, nil
 		}
+		claimIDs, reported := strings.Fields("A A~1 B A~2 A~3 B~1 B~2"), make(chan string, 7)
+		pipe := func(yield func(Row, error) bool) {
+			for _, claimID := range claimIDs {
+				if claimID == "A~2" {
+					time.Sleep(pause)
+				}
+				readLines(formatJSON(claimID))(yield)
+			}
+			for _, claimID := range claimIDs {
+				assert.Equal(t, claimID, <-reported)
+			}
+		}
+		rows := RefuseOvertakenAmendments(t.Context(), readHistory, pipe, time.Minute)
+		require.NoError(t, Submit(t.Context(), gateway, rows, SubmitOptions{Concurrency: 5, RetryTimeout: time.Minute}, func(outcome Outcome) error {
+			reported <- outcome.ClaimID
+			return nil
+		}))
 		admissions = gateway.admissions
 	})
+	return admissions
+}
+
+func TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow(t *testing.T) {
+	for _, pause := range []time.Duration{0, maxLookAheadDuration / 2} {
+		require.ElementsMatch(t, []string{"A#1", "A~2#1", "B#1", "B~1#1", "B~2#1"}, submitCorrectedPipe(t, pause))
+	}
+}
+
+func TestAmendmentFromAPipeIsNotAdmittedAfterARowThatArrivesMuchLater(t *testing.T) {
+	admissions := submitCorrectedPipe(t, time.Minute)
 	knownissue.ExpectFailure(t, "corrected-row-replaces-later-amendment.md", func(t testing.TB) { require.NotContains(t, admissions, "A~1#1") })
 }
 
