@@ -7,7 +7,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -88,8 +90,20 @@ func (r *EvidenceReader) OpenPack(ctx context.Context, recordIndex uint64) (*Pac
 // GetIndexKey returns the key of the pack's Index.
 func (p *Pack) GetIndexKey() string { return p.directory + ".json" }
 
-// GetPartKey returns the key of the part that has name.
-func (p *Pack) GetPartKey(name string) string { return p.directory + "/" + name }
+// GetPartKey returns the key of the part that has name. A damaged index can have any name. One that no writer
+// generates gets a key that none uses, so that its part is missing, whatever a bucket would make of that name.
+func (p *Pack) GetPartKey(name string) string {
+	if name == "" || len(name) > maxPartNameLength || strings.ContainsFunc(name, isInvalidInPartName) {
+		name = "invalid-name"
+	}
+	return p.directory + "/" + name
+}
+
+const maxPartNameLength = 128
+
+func isInvalidInPartName(character rune) bool {
+	return character > unicode.MaxASCII || character != '-' && !unicode.IsLetter(character) && !unicode.IsDigit(character)
+}
 
 // ListParts returns the names of the parts that the slots refer to, in ascending order.
 func (p *Pack) ListParts() (names []string) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -73,6 +74,14 @@ func TestTruncatedPartFailsOnlyTheRecordsThatItLacks(t *testing.T) {
 	require.Len(t, listIntactExtents(t, intact, events[:5]), 5, "this leaves the right bytes in a pooled buffer")
 	truncated, _, _ := newTestPack(t, 3)
 	require.Equal(t, []uint64{0, 1, 2}, listIntactExtents(t, truncated, events[:5]))
+}
+
+func TestPartWithADamagedNameIsMissing(t *testing.T) {
+	pack, _, _ := newTestPack(t, 1)
+	for _, name := range []string{"", ".", "..", "part/x", "pa\x00rt", strings.Repeat("A", 300)} {
+		_, err := pack.readTruncatedExtent(t.Context(), Extent{Part: name, Length: 1})
+		require.ErrorIs(t, err, bucket.ErrNotFound, "%q", name)
+	}
 }
 
 func TestCopiesHaveTheSameContentOnlyIfEveryInputOfTheirDecodingIsEqual(t *testing.T) {
