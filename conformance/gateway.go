@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -32,14 +33,27 @@ func (g *gatewayClient) readClock() time.Duration {
 	return time.Duration(g.startTime.UnixNano()) + time.Since(g.startTime)
 }
 
+// sendRequest records the whole response, and returns it without its epoch chains. To parse each copy of a chain
+// would take the recorder four times as long as the gateway takes to send it.
 func (g *gatewayClient) sendRequest(ctx context.Context, o operation) *operation {
 	o.Version, o.Gateway, o.Start = recordingVersion, o.Gateway%len(g.urls), g.readClock()
-	if err := g.performRoundTrip(ctx, &o); err != nil {
-		o.Error = err.Error()
-	}
+	err := g.performRoundTrip(ctx, &o)
 	o.End = g.readClock()
+	compact := epochChainTable{}.replaceChains(o)
+	if err == nil && !compact.hasValidJSON() {
+		err, o.Body = fmt.Errorf("response body %q is not JSON", o.Body), nil
+	}
+	if err != nil {
+		o.Error = err.Error()
+		compact = new(o)
+	}
 	g.operations <- &o
-	return &o
+	return compact
+}
+
+// hasValidJSON takes a result of replaceChains.
+func (o *operation) hasValidJSON() bool {
+	return json.Valid(o.Body) && !slices.ContainsFunc(o.NewEpochChains, func(chain json.RawMessage) bool { return !json.Valid(chain) })
 }
 
 func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) error {
@@ -85,11 +99,7 @@ func (g *gatewayClient) performRoundTrip(ctx context.Context, o *operation) erro
 	if err != nil {
 		return err
 	}
-	o.Status, o.RetryAfter = response.StatusCode, response.Header.Get("Retry-After")
-	if !json.Valid(body) {
-		return fmt.Errorf("response body %q is not JSON", body)
-	}
-	o.Body = body
+	o.Status, o.RetryAfter, o.Body = response.StatusCode, response.Header.Get("Retry-After"), body
 	return nil
 }
 
