@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -46,9 +47,14 @@ func runModel(arguments []string) error {
 	if err := flags.Parse(arguments); err != nil {
 		return err
 	}
+	// The corpus takes seconds on busy cores. Refusing connections meanwhile would make a restart an undeclared outage.
+	listener, err := net.Listen("tcp", *address)
+	if err != nil {
+		return err
+	}
 	handler.rationaleBytes, handler.corpus = *rationaleBytes, generateWords(corpusBytes+*rationaleBytes)
-	server := &http.Server{Addr: *address, Handler: handler, ReadHeaderTimeout: time.Minute}
-	return server.ListenAndServe()
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute}
+	return server.Serve(listener)
 }
 
 // drawAnswer returns the reference answer to c, or a divergent one if random is not nil.
