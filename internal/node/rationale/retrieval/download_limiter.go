@@ -17,6 +17,8 @@ const (
 	maxConcurrentDownloads = 5
 	// DownloadPauseFactor relates the time by which a download exceeded congestion.TransferTimeTarget to the pause after it.
 	DownloadPauseFactor = 3
+	// A download is canceled at Timeout, so a duration above maxDownloadDuration measures a pause of the process and not the links.
+	maxDownloadDuration = Timeout + congestion.TransferTimeTarget
 )
 
 // downloadLimiter makes the downloads for audits yield to claims, which share their links. After a download
@@ -51,7 +53,12 @@ func (l *downloadLimiter) startDownload(ctx context.Context) (finishDownload fun
 	}
 	start := time.Now()
 	return sync.OnceFunc(func() {
-		excess := time.Since(start) - congestion.TransferTimeTarget
+		duration := time.Since(start)
+		if duration > maxDownloadDuration {
+			l.slots.Release(slotCount)
+			return
+		}
+		excess := duration - congestion.TransferTimeTarget
 		l.isCongested.Store(excess > 0)
 		time.AfterFunc(DownloadPauseFactor*excess, func() { l.slots.Release(slotCount) })
 	}), nil
