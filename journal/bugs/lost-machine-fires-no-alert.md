@@ -8,6 +8,8 @@
 | `QuorateBucketBehind` and `QuorateArchivedClaimsBehind` fired a minute later than in version 5. | A duration was added to the offset, to ignore the zeros after a restart. | The offset is a minute shorter. |
 | `QuoratePaymentsAwaitArchive` fired 30 s later. | The same. | It takes the maximum of the last minute, and has no duration. An offset of 30 s would compare a sample with itself at a scrape interval of a minute. |
 
+With Prometheus and real processes, restarts of nodes and a halt still page for no bucket. The lost machine was tested only with `promtool`.
+
 **Cost.** A target that is removed or renamed on purpose alerts for an hour. Beside another instance, a lost one's alert ends after that hour.
 An agent's remote write ends without a staleness marker, so the alert follows Prometheus's lookback of 5 minutes.
 

@@ -1,6 +1,6 @@
 # `policy test` judged a retry without the ballots of its earlier attempts
 
-**Found by** a model developer's reading, and shown on generated exports.
+**Found by** a model developer's reading, and shown on generated exports. The tier was also shown on an export of seven real nodes.
 
 **Symptom.** A retry waited an hour for the late ballots of its expired attempt, and two denials then held it. A timeout of 10 minutes would have paid it, and was said to change nothing. So was a tier that an earlier denial breaks.
 
