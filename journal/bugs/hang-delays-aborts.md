@@ -15,4 +15,4 @@ In virtual time, the same claims abort within 20.8 s.
 With `max_concurrency`, the silence must last a whole expiry. The circuit still opens only at a timeout, and an idle node notices a hang only then:
 until a call is older than the slowest healthy reply, a hang and a slower model give a node the same inputs, and a slower model must cause no refusal.
 
-**Tests.** `TestClaimsAtAHangOfAllEndpointsAreDecidedInTime` and `TestSilenceIsAHangUnlessARiseOfTheLoadExplainsIt`.
+**Tests.** `TestClaimsAtAHangOfAllEndpointsAreDecidedInTime` and `TestSilenceIsAHangUnlessARiseOfTheLoadExplainsIt`. `TestIdleNodeNoticesAHangWithin30Seconds` is expected to fail, and bounds that time at 55 s for a fast model.

@@ -19,6 +19,7 @@ import (
 	"github.com/lorvane/quorate/internal/node/model"
 	"github.com/lorvane/quorate/internal/node/voter"
 	"github.com/lorvane/quorate/internal/protocol/wire"
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 func TestIdleNodeNoticesAFailedServerWithin30SecondsByBriefCalls(t *testing.T) {
@@ -71,10 +72,14 @@ func startNode(t *testing.T, endpoint endpointFunc) *runningNode {
 }
 
 func startNodeWithSettings(t *testing.T, settings string, endpoint endpointFunc) *runningNode {
+	return startNodeWithExpiry(t, settings, 0, endpoint)
+}
+
+func startNodeWithExpiry(t *testing.T, settings string, expiry time.Duration, endpoint endpointFunc) *runningNode {
 	n, source := &runningNode{t: t, votes: make(chan *wire.Vote, 1)}, openModel(t, settings, endpoint)
 	n.policy.Store(checker.GetDefaultPolicy())
 	n.Voter = voter.New(voter.Config{
-		Model: source, Evaluator: voter.ModelEvaluator{Model: source}, Disperser: discardingDisperser{}, GetPolicy: n.policy.Load,
+		Model: source, Evaluator: voter.ModelEvaluator{Model: source, Expiry: expiry}, Disperser: discardingDisperser{}, GetPolicy: n.policy.Load, Expiry: expiry,
 		Deliver: func(vote *wire.Vote) { n.votes <- vote }, Logger: slog.New(slog.DiscardHandler),
 	})
 	t.Cleanup(n.Close)
@@ -162,4 +167,32 @@ func TestOutageEndsWithThePolicyThatCausedIt(t *testing.T) {
 		time.Sleep(time.Hour)
 		require.Empty(t, n.votes, "a ballot under the refused policy stays owed")
 	})
+}
+
+func TestIdleNodeNoticesAHangWithin30Seconds(t *testing.T) {
+	var isNoticedInTime bool
+	synctest.Test(t, func(t *testing.T) {
+		var isHanging atomic.Bool
+		answers := make(chan struct{}, 1)
+		n := startNodeWithExpiry(t, addSetting(`"context_tokens": 100000`), defaultExpiry, func(request *http.Request, _ string) response {
+			if isHanging.Load() {
+				<-request.Context().Done()
+			}
+			select {
+			case answers <- struct{}{}:
+			default:
+			}
+			return buildReply(approval)
+		})
+		n.requireAvailability(10*time.Minute, true)
+		// The second value is that of the next check, so the hang begins a whole interval before another.
+		<-answers
+		<-answers
+		synctest.Wait()
+		isHanging.Store(true)
+		time.Sleep(30 * time.Second)
+		isNoticedInTime = n.UpdateAdmission(idleLedger{}, 0).IsModelUnavailable()
+		n.requireAvailability(25*time.Second, false)
+	})
+	knownissue.ExpectFailure(t, "hang-delays-aborts.md", func(t testing.TB) { require.True(t, isNoticedInTime) })
 }
