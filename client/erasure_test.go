@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -115,6 +116,33 @@ func TestSubmissionsToAnErasedHistoryEnterNoBlock(t *testing.T) {
 		defer f.mutex.Unlock()
 		require.Equal(t, map[wire.AdmissionStatus]int{wire.AdmissionStatus_ADMISSION_STATUS_ADMITTED: 3}, f.statusCounts)
 	})
+}
+
+func TestRepeatsOfAnErasedClaimWithdrawAnotherClaimOnlyOnce(t *testing.T) {
+	t.Parallel()
+	for _, options := range []SubmitOptions{{}, {IsBulk: true}} {
+		synctest.Test(t, func(t *testing.T) {
+			const maxRepeatCount = 20
+			f := newFixture(t)
+			c := f.newClient(clientKey, Options{})
+			f.decideClaim(c, newClaim("A"))
+			mustGet(f.newClient(adminKey, Options{}).Administer(f.ctx, 0, record.AdminCommand{Action: record.ActionEraseHistory, ClaimID: "A"}))
+			ctx, live := WithSubmitOptions(f.ctx, options), newClaim("B")
+			var sendCount atomic.Int32
+			// A further repeat arrives during each send of the live claim.
+			f.setScript(0, replicaCount, interceptMethod("Submit", func(call scriptedCall) (any, error) {
+				for _, submission := range call.request.(*wire.Item).GetSubmissions().GetSubmissions() {
+					if mustGet(claim.Parse(submission.Claim)).ID == live.ID && sendCount.Add(1) < maxRepeatCount {
+						mustGet(c.Enqueue(ctx, newClaim("A")))
+					}
+				}
+				return call.serve()
+			}))
+			mustGet(c.Enqueue(ctx, newClaim("A")))
+			require.True(t, mustGet(c.Decide(ctx, live)).Decision.IsCommit())
+			require.LessOrEqual(t, sendCount.Load(), int32(2))
+		})
+	}
 }
 
 func TestEntryNodesCannotRefuseAClaimAsErased(t *testing.T) {

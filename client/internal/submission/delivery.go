@@ -49,6 +49,8 @@ type delivery struct {
 	batches                 []*batch
 	byteCount               int
 	sendCount, refusalCount int
+	// hasWithdrawnRuns is set if every run begins with a submission that has wasWithdrawn. Otherwise none does.
+	hasWithdrawnRuns bool
 	// unorderedCount is the number of links that lack isOrdered.
 	unorderedCount int
 	// wake is signalled when a batch is resolved, and when unorderedCount reaches 0.

@@ -40,6 +40,7 @@ func (b *Submitter) withdrawErasedSubmissions(links []*link) bool {
 	defer b.mutex.Unlock()
 	for _, l := range links[0].batch.links {
 		if !l.isResolved {
+			l.submission.wasWithdrawn = !isListed[l]
 			b.signAgainLocked(l)
 		}
 	}

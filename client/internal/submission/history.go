@@ -68,6 +68,8 @@ type submission struct {
 	hasDependency bool
 	// followsRejection is set if an earlier submission of the history was rejected while this one was queued.
 	followsRejection bool
+	// wasWithdrawn is set if the submission has shared a batch with one of an erased history, and is not of one itself.
+	wasWithdrawn bool
 	// deferralCount is the number of times that the ledger has asked for the submission to be signed again later.
 	deferralCount int
 	// link is the submission's part in the run that is in flight, or nil.

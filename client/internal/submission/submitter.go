@@ -3,6 +3,7 @@ package submission
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -335,19 +336,24 @@ func (b *Submitter) buildDeliveries(canSend bool) []*delivery {
 	return append(deliveries, b.buildBulkDeliveriesLocked(canSend, now)...)
 }
 
-// startRunLocked adds the next run of h to the last of deliveries, or to a new one.
+// startRunLocked adds the next run of h to one of deliveries, or to a new one.
 func (b *Submitter) startRunLocked(deliveries []*delivery, h *history, limits runLimits) []*delivery {
 	b.renewAuthorizationsLocked(h)
-	h.startRun(limits)
+	if h.startRun(limits); len(h.run) == 0 {
+		return deliveries
+	}
+	// A withdrawn run shares no delivery with other runs, because the next repeat of an erased claim would withdraw it again.
+	wasWithdrawn := h.run[0].submission.wasWithdrawn
 	// A run stays in one delivery, so that one node orders all of it.
-	if len(h.run) > 0 && (len(deliveries) == 0 || deliveries[len(deliveries)-1].byteCount >= DeliveryBytes) {
-		deliveries = append(deliveries, &delivery{wake: make(chan struct{}, 1)})
+	index := slices.IndexFunc(deliveries, func(d *delivery) bool { return d.hasWithdrawnRuns == wasWithdrawn && d.byteCount < DeliveryBytes })
+	if index < 0 {
+		index, deliveries = len(deliveries), append(deliveries, &delivery{hasWithdrawnRuns: wasWithdrawn, wake: make(chan struct{}, 1)})
 	}
 	for _, l := range h.run {
 		if pending := l.submission.pending; pending.waiter == nil && l.submission.resolution == nil {
 			pending.waiter = b.committee.Follower.AddWaiter(l.submission.digest)
 		}
-		b.addToDeliveryLocked(deliveries[len(deliveries)-1], l)
+		b.addToDeliveryLocked(deliveries[index], l)
 	}
 	return deliveries
 }
