@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -144,6 +145,10 @@ func (n *node) removeTexts(ctx context.Context, originalID string) error {
 	if !texts.IsComplete || (texts.HasCorruptVote || current.hasArchiveGap) && !n.hasPermanentGap(current) {
 		cause = errors.New("the audit log has missing or corrupt entries, which may locate further texts")
 	}
+	// No peer can replace a corrupt entry in a permanent gap, which would keep every erasure pending.
+	if err := n.unshareBlocks(ctx); err != nil && (ctx.Err() != nil || !n.hasPermanentGap(current)) {
+		cause = fmt.Errorf("delete the shared blocks of format 2: %w", err)
+	}
 	for _, index := range texts.EntryIndexes {
 		// The import of a missing entry omits the erased texts.
 		if err := n.removeErasedTexts(index); errors.Is(err, kv.ErrUnreadableValue) && errors.Is(err, auditlog.ErrNotStored) {
@@ -176,6 +181,16 @@ func (n *node) removeErasedTexts(entryIndex uint64) error {
 	n.executor.mutex.Lock()
 	defer n.executor.mutex.Unlock()
 	return n.replica.GetLedger().GetAuditLog().RemoveErasedTexts(entryIndex)
+}
+
+// unshareBlocks returns nil once the store has no shared block.
+func (n *node) unshareBlocks(ctx context.Context) (err error) {
+	for index, isDone := uint64(0), false; !isDone && err == nil; err = cmp.Or(err, ctx.Err()) {
+		n.executor.mutex.Lock()
+		index, isDone, err = n.replica.GetLedger().GetAuditLog().UnshareBlocks(index)
+		n.executor.mutex.Unlock()
+	}
+	return err
 }
 
 func groupBySegment(rationales []query.RationaleLocation) map[codec.SegmentID][]codec.ErasedReply {

@@ -62,13 +62,7 @@ func TestSharedBlocksChangeNoReplicatedByte(t *testing.T) {
 	for index := range uint64(claimCount) {
 		require.Equal(t, reference.verifyAudit(index), node.verifyAudit(index))
 	}
-	request := &wire.ArchiveRequest{EndIndex: reference.state.ArchiveSize}
-	expected, err := reference.auditLog.ServeEntries(request)
-	require.NoError(t, err)
-	served, err := node.auditLog.ServeEntries(request)
-	require.NoError(t, err)
-	require.Len(t, served.Entries, int(request.EndIndex))
-	require.Equal(t, expected.Entries, served.Entries)
+	requireEqualEntries(t, reference, node)
 }
 
 func TestMissingSharedBlockIsAStorageFailure(t *testing.T) {
@@ -82,4 +76,70 @@ func TestMissingSharedBlockIsAStorageFailure(t *testing.T) {
 	_, err := node.ReadAudit(1)
 	require.ErrorContains(t, err, "lacks shared block")
 	require.NotErrorIs(t, err, auditlog.ErrNotStored)
+}
+
+// newNodeWithSharedSecrets returns a node of rules version 2 whose entries name more shared blocks than one page
+// of UnshareBlocks has. secretText is in an item of a shared block that its entry omits, and in a shared block without an entry.
+func newNodeWithSharedSecrets(t *testing.T) (reference, node *fixture) {
+	reference, node = newFixtureWithRules(t, 2), newFixtureWithRules(t, 2)
+	for index := range 20 {
+		batch := encodeBatch(reference.signBatch(clientKey, reference.newSubmission(newClaim(fmt.Sprint(index), 1))))
+		admitted := reference.executeCommit(reference.signBlock(0, []byte(secretText), batch)).Admitted
+		reference.executeRound(listRange(0, replicaCount), reference.encodePinnedVote(admitted[0].Subject, approval))
+	}
+	node.executeWithSharedBlocks(reference.commits)
+	undelivered, batch := node.signBlock(1, []byte(secretText)), node.store.NewBatch()
+	batch.Put(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, block.BuildID(undelivered.Epoch, undelivered.Reference)), undelivered.Encoded)
+	require.NoError(t, batch.Commit())
+	require.Equal(t, 21, node.countSecretRows())
+	return reference, node
+}
+
+func (f *fixture) unshareBlocks() (err error) {
+	for index, isDone := uint64(0), false; !isDone && err == nil; {
+		index, isDone, err = f.auditLog.UnshareBlocks(index)
+	}
+	return err
+}
+
+func requireEqualEntries(t *testing.T, reference, node *fixture) {
+	request := &wire.ArchiveRequest{EndIndex: reference.state.ArchiveSize}
+	expected, err := reference.auditLog.ServeEntries(request)
+	require.NoError(t, err)
+	served, err := node.auditLog.ServeEntries(request)
+	require.NoError(t, err)
+	require.Len(t, served.Entries, int(request.EndIndex))
+	require.Equal(t, expected.Entries, served.Entries)
+}
+
+func TestUnshareBlocksDeletesUnarchivedTextsAndKeepsEveryEntry(t *testing.T) {
+	reference, node := newNodeWithSharedSecrets(t)
+	_, isDone, err := node.auditLog.UnshareBlocks(0)
+	require.NoError(t, err)
+	require.False(t, isDone)
+	requireEqualEntries(t, reference, node)
+
+	// An interrupted conversion starts again.
+	require.NoError(t, node.unshareBlocks())
+	require.Zero(t, node.countSecretRows())
+	requireEqualEntries(t, reference, node)
+	_, isDone, err = node.auditLog.UnshareBlocks(0)
+	require.NoError(t, err)
+	require.True(t, isDone, "a store without shared blocks needs no page")
+}
+
+func TestUnshareBlocksKeepsTheBlocksBehindAnUndecodableEntry(t *testing.T) {
+	reference, node := newNodeWithSharedSecrets(t)
+	key := rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, 100)
+	intact, err := node.store.Get(key)
+	require.NoError(t, err)
+	replaceEntry := func(value []byte) {
+		batch := node.store.NewBatch()
+		batch.Put(key, value)
+		require.NoError(t, batch.Commit())
+	}
+	replaceEntry([]byte{0xff})
+	require.Error(t, node.unshareBlocks())
+	replaceEntry(intact)
+	requireEqualEntries(t, reference, node)
 }

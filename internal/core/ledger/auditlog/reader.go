@@ -66,7 +66,12 @@ func (r Reader) readStoredEntry(index uint64) (*wire.ArchiveEntry, error) {
 func (r Reader) readEntry(index uint64) (*wire.ArchiveEntry, error) {
 	entry, err := r.readStoredEntry(index)
 	if archived := entry.GetBlock(); archived.GetSharedBlockId() != nil {
-		err = r.restoreItems(archived)
+		if err = r.restoreItems(archived); err != nil {
+			// An erasure may have rewritten the entry, and deleted the shared block, during the read.
+			if rewritten, readErr := r.readStoredEntry(index); readErr == nil && rewritten.GetBlock().GetSharedBlockId() == nil {
+				return rewritten, nil
+			}
+		}
 	}
 	if err != nil && index < r.firstIndex.Load() {
 		// Retention may have deleted the rows during the read.

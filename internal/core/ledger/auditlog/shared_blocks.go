@@ -1,10 +1,10 @@
 package auditlog
 
 import (
-	"fmt"
-
 	"cmp"
 	"encoding/binary"
+	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -13,6 +13,9 @@ import (
 	"github.com/lorvane/quorate/internal/core/rules"
 	"github.com/lorvane/quorate/internal/protocol/wire"
 )
+
+// maxUnsharedEntries bounds the time for which a call of UnshareBlocks delays the execution of commits.
+const maxUnsharedEntries = 32
 
 // ReadSharedBlock returns the encoding of a shared block. Formats 1 and 2 stored such a block once, for
 // both the replay and the audit log, whose entry names it instead of holding its items.
@@ -36,6 +39,61 @@ func (r Reader) restoreItems(archived *wire.ArchivedBlock) error {
 	}
 	archived.Items, archived.SharedBlockId = selectItems(stored.Items, archived.ItemIndexes), nil
 	return nil
+}
+
+// UnshareBlocks copies the items of shared blocks into the entries of a page from firstIndex, and deletes those blocks. It deletes
+// all other shared blocks once no entry can name one, and then sets isDone. Until then the caller passes nextIndex, and first 0.
+// A shared block holds items that no entry has, or has no entry at all, so no record locates its texts for an erasure.
+func (l *Log) UnshareBlocks(firstIndex uint64) (nextIndex uint64, isDone bool, err error) {
+	lower, upper, hasBlocks := []byte{rowstore.PrefixSharedBlock}, []byte{rowstore.PrefixSharedBlock + 1}, false
+	err = l.store.Scan(lower, upper, func(_, _ []byte) bool { hasBlocks = true; return false })
+	if !hasBlocks && !errors.Is(err, kv.ErrUnreadableValue) {
+		return 0, err == nil, err
+	}
+	indexes, isLast, err := l.listEarlyEntries(max(firstIndex, l.rows.Manifest.FirstRetainedIndex))
+	if err != nil {
+		return 0, false, err
+	}
+	for _, index := range indexes {
+		if err := l.unshareBlock(index); err != nil {
+			return 0, false, err
+		}
+	}
+	if !isLast {
+		return indexes[len(indexes)-1] + 1, false, nil
+	}
+	l.rows.GetBatch().DeleteRange(lower, upper)
+	return 0, true, l.rows.CommitBatch()
+}
+
+// listEarlyEntries returns up to maxUnsharedEntries indexes of stored entries from firstIndex. isLast means that no later entry names
+// a shared block: only rules version 4 and later set NeededPredecessorCount, and no release that shared blocks had them.
+func (l *Log) listEarlyEntries(firstIndex uint64) (indexes []uint64, isLast bool, err error) {
+	var decodeError error
+	err = l.store.Scan(rowstore.BuildIndexKey(rowstore.PrefixAuditEntry, firstIndex), []byte{rowstore.PrefixAuditEntry + 1}, func(key, value []byte) bool {
+		var entry wire.ArchiveEntry
+		if decodeError = entry.UnmarshalVTUnsafe(value); decodeError != nil || entry.NeededPredecessorCount > 0 {
+			return false
+		}
+		indexes = append(indexes, binary.BigEndian.Uint64(key[1:]))
+		return len(indexes) < maxUnsharedEntries
+	})
+	return indexes, len(indexes) < maxUnsharedEntries, cmp.Or(err, decodeError)
+}
+
+// unshareBlock does nothing unless the entry at index names a shared block.
+func (l *Log) unshareBlock(index uint64) error {
+	entry, err := l.readStoredEntry(index)
+	blockID := entry.GetBlock().GetSharedBlockId()
+	if blockID == nil {
+		return err
+	}
+	if err := l.restoreItems(entry.GetBlock()); err != nil {
+		return err
+	}
+	l.writeEntry(index, encodeEntry(entry), entry)
+	l.rows.GetBatch().Delete(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, blockID))
+	return l.rows.CommitBatch()
 }
 
 // PruneSharedBlocks deletes the shared blocks that only dropped audit log entries have referred to. The
