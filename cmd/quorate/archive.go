@@ -44,20 +44,39 @@ func newArchiveVerifyCommand(flags *archiveFlags) *cobra.Command {
 		if err := errors.Join(openErr, err); err != nil {
 			return err
 		}
-		views := make([]*archive.View, len(config.Committees))
-		for committee := range views {
-			if views[committee], err = archive.OpenNewestView(command.Context(), objects, config, committee); err != nil {
+		var (
+			views []*archive.View
+			// emptyErr names the missing checkpoints of emptyCommittees.
+			emptyCommittees []int
+			emptyErr        error
+		)
+		for committee := range config.Committees {
+			view, err := archive.OpenNewestView(command.Context(), objects, config, committee)
+			switch {
+			case err == nil:
+				views = append(views, view)
+			case errors.Is(err, bucket.ErrNotFound) && archive.AwaitsFirstRecord(command.Context(), objects, config, committee):
+				emptyCommittees, emptyErr = append(emptyCommittees, committee), errors.Join(emptyErr, err)
+			default:
 				return err
 			}
 		}
+		if len(views) == 0 {
+			return emptyErr
+		}
 		for _, note := range notes {
 			committee := slices.IndexFunc(views, func(view *archive.View) bool { return view.HasOrigin(note) })
-			if committee < 0 {
+			if committee < 0 && emptyErr != nil {
+				return fmt.Errorf("--extends %s has a checkpoint of another cluster, or of a committee without archived records: %w", *checkpointPath, emptyErr)
+			} else if committee < 0 {
 				return fmt.Errorf("--extends %s has a checkpoint of another cluster", *checkpointPath)
 			}
 			if err := views[committee].CheckExtends(command.Context(), note); err != nil {
 				return err
 			}
+		}
+		for _, committee := range emptyCommittees {
+			fmt.Fprintf(command.OutOrStdout(), "committee %d: no record is archived yet\n", committee)
 		}
 		for _, view := range views {
 			if err := view.VerifyRecords(command.Context()); err != nil {
@@ -73,6 +92,9 @@ func newArchiveVerifyCommand(flags *archiveFlags) *cobra.Command {
 			}
 			fmt.Fprintf(command.OutOrStdout(), "  claims: %d intact, %d not archived yet, %d erased, %d dropped by retention, %d lost; %d votes lack their rationale\n",
 				summary.IntactCount, summary.PendingCount, summary.ErasedCount, summary.DroppedCount, summary.LostCount, summary.MissingRationaleCount)
+			if summary.PendingErasureCount > 0 {
+				fmt.Fprintf(command.OutOrStdout(), "  the erasure of %d further claims is incomplete until the archiver has replaced a snapshot with their declared facts\n", summary.PendingErasureCount)
+			}
 			if summary.LostCount > 0 && !*allowsLost {
 				return fmt.Errorf("%d claims of committee %d are lost, or lack a vote or an honest replica's rationale; "+
 					"the archiver repairs them if a node or the other bucket has the data, and if a restore explains the loss, pass --allow-lost", summary.LostCount, view.Committee)

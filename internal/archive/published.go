@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path"
 	"slices"
 
 	"github.com/lorvane/quorate/cluster"
@@ -16,6 +17,15 @@ import (
 // provably has none. A bucket without a manifest is an error, because it may be an empty mount point or a wrong prefix.
 func FindPublishedView(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int) (*View, error) {
 	return findPublishedView(ctx, objects, config, committee, func(log *Log) (*View, error) { return log.ReadView(ctx) })
+}
+
+// AwaitsFirstRecord reports whether the bucket proves that an archiver has opened generation 0 of the committee, and has written no record.
+func AwaitsFirstRecord(ctx context.Context, objects bucket.Reader, config *cluster.Config, committee int) bool {
+	generations, listErr := ListGenerations(ctx, objects, committee)
+	view, err := FindPublishedView(ctx, objects, config, committee)
+	// The evidence lies outside the generation's directory, so it shows the deletion of that.
+	packs, packsErr := objects.List(ctx, path.Dir(getPackDirectory(committee, 0)), "", 1)
+	return errors.Join(listErr, err, packsErr) == nil && view == nil && len(packs) == 0 && slices.Equal(generations, []uint32{0})
 }
 
 // FindPublishedCheckpoint is FindPublishedView that reads no epoch certificate which known has, if the keys of known verify

@@ -14,9 +14,11 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"golang.org/x/mod/sumdb/tlog"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/protocol/epochchain"
+	"github.com/lorvane/quorate/internal/protocol/wire"
 )
 
 const (
@@ -74,6 +76,38 @@ func (v *View) ReadSnapshot(ctx context.Context) (*Snapshot, error) {
 		}
 	}
 	return nil, err
+}
+
+// findHistoriesWithSnapshotFacts returns the original IDs of the claims with declared facts in a snapshot that the bucket's
+// current checkpoint covers. It skips a damaged snapshot, which VerifySnapshots reports.
+func (v *View) findHistoriesWithSnapshotFacts(ctx context.Context) (map[string]bool, error) {
+	names, listErr := v.ListSnapshots(ctx)
+	current, err := v.ReadView(ctx)
+	if err := errors.Join(listErr, err); err != nil {
+		return nil, err
+	}
+	hasFacts := map[string]bool{}
+	for _, name := range names {
+		if name.LogSize > current.Checkpoint.Size {
+			continue
+		}
+		snapshot, err := current.readNamedSnapshot(ctx, name)
+		if IsDamage(err) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		var state wire.LedgerSnapshot
+		if err := state.UnmarshalVT(snapshot.Body); err != nil {
+			return nil, fmt.Errorf("decode %s: %w", v.GetSnapshotKey(name), err)
+		}
+		for _, open := range state.Tallies {
+			if open.GetFacts().GetDeclaredFacts() != "" {
+				hasFacts[claim.GetOriginalID(open.Facts.ClaimId)] = true
+			}
+		}
+	}
+	return hasFacts, nil
 }
 
 func (v *View) readNamedSnapshot(ctx context.Context, name SnapshotName) (*Snapshot, error) {

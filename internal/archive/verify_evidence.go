@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/lorvane/quorate/claim"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/verify"
 )
@@ -26,6 +27,8 @@ const (
 // EvidenceSummary counts the records that have a claim.
 type EvidenceSummary struct {
 	IntactCount, ErasedCount, DroppedCount uint64
+	// PendingErasureCount is the number of erased records whose history still has declared facts in a snapshot. ErasedCount omits them.
+	PendingErasureCount uint64
 	// PendingCount is the number of the newest records, whose evidence is not archived yet.
 	PendingCount uint64
 	// LostCount is the number of records that lack their claim, a vote that the log names, the content of a damaged extent, or
@@ -58,6 +61,8 @@ type evidenceCheck struct {
 
 	mutex   sync.Mutex
 	summary EvidenceSummary
+	// erasedHistories holds the original claim ID of each record that summary counts as erased, by record index.
+	erasedHistories map[uint64]string
 }
 
 // checkedRecord holds the verified bundle of a record, or nil, and a slot that describes it.
@@ -74,7 +79,7 @@ func (v *View) VerifyEvidence(ctx context.Context) (EvidenceSummary, error) {
 }
 
 func (v *View) verifyEvidence(ctx context.Context, checkFurther func(context.Context, []checkedRecord) error) (_ EvidenceSummary, err error) {
-	check := &evidenceCheck{view: v, reader: NewEvidenceReader(v.objects, v.Committee), checkFurther: checkFurther}
+	check := &evidenceCheck{view: v, reader: NewEvidenceReader(v.objects, v.Committee), checkFurther: checkFurther, erasedHistories: map[uint64]string{}}
 	// A corrupt cursor stops an archiver's task and the eviction.
 	for _, name := range []string{RecentCursor, RetentionCursor} {
 		if _, err := ReadCursor(ctx, v.objects, v.Committee, v.Generation, name); err != nil {
@@ -93,7 +98,22 @@ func (v *View) verifyEvidence(ctx context.Context, checkFurther func(context.Con
 		}
 		err = v.visitBundles(ctx, 0, concurrency, check.checkCurrentPack)
 	}
+	if err == nil && len(check.erasedHistories) > 0 {
+		err = check.countPendingErasures(ctx)
+	}
 	return check.summary, err
+}
+
+// countPendingErasures must follow the checks of all packs. The archiver keeps a spare snapshot, which can precede an erasure.
+func (c *evidenceCheck) countPendingErasures(ctx context.Context) error {
+	hasFacts, err := c.view.findHistoriesWithSnapshotFacts(ctx)
+	for _, originalID := range c.erasedHistories {
+		if hasFacts[originalID] {
+			c.summary.ErasedCount--
+			c.summary.PendingErasureCount++
+		}
+	}
+	return err
 }
 
 // checkCurrentPack repeats a failed check if an archiver has replaced the index, and may thus have deleted parts, meanwhile.
@@ -238,6 +258,7 @@ func (c *evidenceCheck) getFaultLimit(event *verify.Event) int {
 // checkAbsence is checkRecord for a slot without extents.
 func (c *evidenceCheck) checkAbsence(ctx context.Context, pack *Pack, checked checkedRecord, summary *EvidenceSummary) (checkedRecord, error) {
 	absence := checked.Slot.Absence
+	claimID, _, _ := checked.event.Record.GetHistoryPosition()
 	deletion, _ := c.changes.findDeletion(checked.event)
 	if deletion == "" && checked.Slot.IsDeleted() {
 		var err error
@@ -248,6 +269,9 @@ func (c *evidenceCheck) checkAbsence(ctx context.Context, pack *Pack, checked ch
 	switch {
 	case deletion == Erased:
 		summary.ErasedCount++
+		c.mutex.Lock()
+		c.erasedHistories[checked.event.Certificate.Index] = claim.GetOriginalID(claimID)
+		c.mutex.Unlock()
 	case deletion == Dropped:
 		summary.DroppedCount++
 	case absence == Lost && c.changes.isSubmittedBeforeHorizon(checked.event):
@@ -259,7 +283,6 @@ func (c *evidenceCheck) checkAbsence(ctx context.Context, pack *Pack, checked ch
 		checked.isLost = true
 		return checked, nil
 	default:
-		claimID, _, _ := checked.event.Record.GetHistoryPosition()
 		return checked, newCorruptError(pack.GetIndexKey(),
 			fmt.Errorf("it lists record %d as %q, but no record up to the checkpoint deletes claim %s", checked.event.Certificate.Index, absence, claimID))
 	}

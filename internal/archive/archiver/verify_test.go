@@ -1,18 +1,23 @@
 package archiver_test
 
 import (
+	"bytes"
 	"context"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/lorvane/quorate/checker"
+	"github.com/lorvane/quorate/client"
 	"github.com/lorvane/quorate/internal/archive"
 	"github.com/lorvane/quorate/internal/archive/bucket"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/model"
+	"github.com/lorvane/quorate/internal/protocol/checkpoint"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
 	"github.com/lorvane/quorate/record"
@@ -91,6 +96,69 @@ func TestVerifyFollowsAnErasureAfterItsCheckpoint(t *testing.T) {
 	summary, err := earlierView.VerifyEvidence(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, expected, summary)
+}
+
+// factGatedModel is a gatedModel for the claims with declared facts.
+type factGatedModel struct{ gatedModel }
+
+func (m factGatedModel) Ask(ctx context.Context, call model.Call) (model.Reply, error) {
+	if call.Claim.DeclaredFacts == "" {
+		return m.Model.Ask(ctx, call)
+	}
+	return m.gatedModel.Ask(ctx, call)
+}
+
+// snapshotlessSource supplies no snapshot.
+type snapshotlessSource struct{ *client.Client }
+
+func (snapshotlessSource) ReadSnapshot(context.Context, int, uint64) (note, body []byte, err error) {
+	return nil, nil, nil
+}
+
+func TestVerifyCountsNoClaimAsErasedWhileASnapshotHasItsFacts(t *testing.T) {
+	selection.SkipUnlessSelected(t)
+	t.Parallel()
+	const fact = "Jane Policyholder"
+	policy, err := checker.ParsePolicy(append([]byte(`{"facts":[{"name":"holder","type":"string"}],`), checker.GetDefaultPolicy().GetDocument()[1:]...))
+	require.NoError(t, err)
+	var isClosed atomic.Bool
+	isClosed.Store(true)
+	c, objects := startCluster(t, testcluster.Options{NodeCount: 4, Policy: policy, Expiry: 10 * time.Minute, ConfigureNode: func(_ int, options *node.Options) {
+		options.Model = factGatedModel{gatedModel{options.Model, &isClosed}}
+	}})
+	service, session := c.NewClient(), openAdmin(t, c)
+	eraseHistory := func(claimIndex int) {
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			_, err := session.ChangeHistory(t.Context(), record.ActionEraseHistory, testcluster.NewClaim(claimIndex).ID)
+			assert.NoError(attempt, err)
+		}, 2*time.Minute, 100*time.Millisecond)
+	}
+	submitClaims(t, c, 0, 1)
+	subject := testcluster.NewClaim(1)
+	subject.DeclaredFacts = `{"holder":"` + fact + `"}`
+	pending, err := service.Submit(t.Context(), subject)
+	require.NoError(t, err)
+
+	// An erasure takes a snapshot.
+	eraseHistory(0)
+	var note, body []byte
+	require.Eventually(t, func() bool {
+		note, body, err = service.ReadSnapshot(t.Context(), 0, 0)
+		return err == nil && bytes.Contains(body, []byte(fact))
+	}, 2*time.Minute, 50*time.Millisecond)
+	isClosed.Store(false)
+	_, err = pending.Wait(t.Context())
+	require.NoError(t, err)
+	eraseHistory(1)
+	startArchiverOf(t, c, snapshotlessSource{service})
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{ErasedCount: 2})
+
+	certified, err := checkpoint.ParseUnverified(note)
+	require.NoError(t, err)
+	view := waitUntilArchived(t, c, objects, certified.Size)
+	key := view.GetSnapshotKey(archive.SnapshotName{CommitIndex: certified.CommitIndex, LogSize: certified.Size})
+	require.NoError(t, objects.Put(t.Context(), key, archive.EncodeSnapshot(note, body), bucket.Absent))
+	waitUntilComplete(t, c, objects, archive.EvidenceSummary{ErasedCount: 1, PendingErasureCount: 1})
 }
 
 func TestVerifyNamesACorruptSnapshot(t *testing.T) {
