@@ -82,6 +82,8 @@ type writer struct {
 	// delegatedEnd is the complete cursor, or 0 after a failure of its step. The recent cursor leaves it the late ballots
 	// on earlier records, so that a backlog of them is read once and delays no new claim.
 	delegatedEnd *atomic.Uint64
+	// confirmedUploads holds the range whose tiles confirmUploads has found. Only publishCheckpoint uses it, and Root is not set.
+	confirmedUploads uploadCursor
 }
 
 // Run archives to the buckets that each committee's status names, until ctx ends. It logs, counts and retries every failure.
@@ -205,7 +207,7 @@ func (w *writer) openGeneration(ctx context.Context) error {
 
 // openBucket writes nothing. It returns the manifest of the cluster's generation.
 func (w *writer) openBucket(ctx context.Context) (manifest archive.Manifest, err error) {
-	w.delegatedEnd = new(atomic.Uint64)
+	w.delegatedEnd, w.confirmedUploads = new(atomic.Uint64), uploadCursor{}
 	if w.objects, err = w.OpenBucket(w.bucketName); err != nil {
 		return manifest, err
 	}

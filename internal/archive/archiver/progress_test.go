@@ -38,17 +38,18 @@ func newTestWriter(t *testing.T, source Source, objects bucket.Bucket) *writer {
 	}
 }
 
-// memoryBucket counts the writes of each key, and fails those of keys that end in failingSuffix.
+// memoryBucket counts the writes and the lookups of each key, and fails the writes of keys that end in failingSuffix.
 type memoryBucket struct {
 	bucket.Bucket
 	mutex         sync.Mutex
 	contents      map[string][]byte
 	putCounts     map[string]int
+	lookupCounts  map[string]int
 	failingSuffix string
 }
 
 func newMemoryBucket() *memoryBucket {
-	return &memoryBucket{contents: map[string][]byte{}, putCounts: map[string]int{}}
+	return &memoryBucket{contents: map[string][]byte{}, putCounts: map[string]int{}, lookupCounts: map[string]int{}}
 }
 
 func (b *memoryBucket) Get(_ context.Context, key string, _ int64) ([]byte, bucket.Version, error) {
@@ -58,6 +59,13 @@ func (b *memoryBucket) Get(_ context.Context, key string, _ int64) ([]byte, buck
 		return nil, bucket.Absent, bucket.ErrNotFound
 	}
 	return b.contents[key], bucket.Version(b.contents[key]), nil
+}
+
+func (b *memoryBucket) HasObject(_ context.Context, key string) (bool, error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.lookupCounts[key]++
+	return b.contents[key] != nil, nil
 }
 
 func (b *memoryBucket) Put(_ context.Context, key string, content []byte, expected bucket.Version) error {
@@ -137,6 +145,30 @@ func TestABacklogOfRecordsResumesAfterARestartUnlessTheLogOrTheCheckpointDiffers
 	_, _, err = newTestWriter(t, log, objects).uploadBacklog(t.Context(), 1, size)
 	require.NoError(t, err)
 	require.Contains(t, objects.contents, "committee-0/generation-0/tile/entries/000")
+}
+
+func TestABacklogOfRecordsUploadsAgainTheDeletedTilesThatItsCursorCovers(t *testing.T) {
+	const archivedSize, size = 300, 3*uploadRecordCount + 1000
+	const tilePrefix = "committee-0/generation-0/tile/"
+	log, objects := generateLog(t, "record", size), newMemoryBucket()
+	_, _, err := newTestWriter(t, log, objects).uploadBacklog(t.Context(), archivedSize, size)
+	require.NoError(t, err)
+	for _, name := range []string{"entries/001", "0/033", "entries/070"} {
+		require.Contains(t, objects.contents, tilePrefix+name)
+		delete(objects.contents, tilePrefix+name)
+	}
+
+	restarted := newTestWriter(t, log, objects)
+	objects.failingSuffix = "entries/070"
+	_, _, err = restarted.uploadBacklog(t.Context(), archivedSize, size)
+	require.ErrorIs(t, err, errConnectionReset)
+	objects.failingSuffix = ""
+	uploadedSize, _, err := restarted.uploadBacklog(t.Context(), archivedSize, size)
+	require.NoError(t, err)
+	for _, tile := range listFullTiles(archivedSize, uploadedSize) {
+		require.Contains(t, objects.contents, new(archive.Log).GetTileKey(tile))
+	}
+	require.Equal(t, []int{1, 1}, []int{objects.putCounts[tilePrefix+"entries/002"], objects.lookupCounts[tilePrefix+"entries/002"]}, "a failure must not repeat finished steps")
 }
 
 // runCursorStep returns the cursor after one step over packCount packs. reconcile takes the number of a pack.

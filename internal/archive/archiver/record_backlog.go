@@ -35,6 +35,9 @@ func (w *writer) uploadBacklog(ctx context.Context, archivedSize, size uint64) (
 			if root, err := w.computeRoot(ctx, cursor.NextIndex); err != nil {
 				return 0, 0, err
 			} else if root == cursor.Root {
+				if err := w.confirmUploads(ctx, archivedSize, cursor.NextIndex); err != nil {
+					return 0, 0, err
+				}
 				uploadedSize = cursor.NextIndex
 				continue
 			}
@@ -56,4 +59,21 @@ func (w *writer) uploadBacklog(ctx context.Context, archivedSize, size uint64) (
 		uploadedSize, size = cursor.NextIndex, max(size, latestSize)
 	}
 	return uploadedSize, size, nil
+}
+
+// confirmUploads uploads the missing ones of the full tiles that end in (firstIndex, endIndex]. An uploadCursor can outlive
+// its tiles, and the next checkpoint lets payments pass on their records. A call after a failure repeats only one step.
+func (w *writer) confirmUploads(ctx context.Context, firstIndex, endIndex uint64) error {
+	confirmed := &w.confirmedUploads
+	if confirmed.FirstIndex != firstIndex {
+		*confirmed = uploadCursor{FirstIndex: firstIndex, NextIndex: firstIndex}
+	}
+	for confirmed.NextIndex < endIndex {
+		nextIndex := min(confirmed.NextIndex+uploadRecordCount, endIndex)
+		if err := runLimited(ctx, maxConcurrentUploads, listFullTiles(confirmed.NextIndex, nextIndex), w.createMissingTile); err != nil {
+			return err
+		}
+		confirmed.NextIndex = nextIndex
+	}
+	return nil
 }
