@@ -2,6 +2,7 @@ package compatibility
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/lorvane/quorate/internal/core/ledger/rowstore"
 	"github.com/lorvane/quorate/internal/node"
 	"github.com/lorvane/quorate/internal/node/storage"
+	"github.com/lorvane/quorate/internal/protocol/block"
 	"github.com/lorvane/quorate/internal/protocol/signing"
 	"github.com/lorvane/quorate/internal/testutil/selection"
 	"github.com/lorvane/quorate/internal/testutil/testcluster"
@@ -41,6 +43,21 @@ func TestErasureDeletesTheSharedBlocksOfFormat2(t *testing.T) {
 		}
 	}})
 	startNodes(c, 0, 1, 2, 3)
+	stored := c.Nodes[0]
+	stopAndOpenNode := func() *storage.Directory {
+		c.StopNode(0)
+		identity, err := storage.NewIdentity(stored.Cluster, 0, 0, signing.GetPublicKey(stored.Key))
+		require.NoError(t, err)
+		directory, err := storage.OpenDirectory(deployment.GetDataDirectory(stored.Directory), identity)
+		require.NoError(t, err)
+		return directory
+	}
+	// Format 2 shared only large blocks, so the fixture gets one that no entry names.
+	directory := stopAndOpenNode()
+	batch := directory.Store.NewBatch()
+	batch.Put(rowstore.BuildNameKey(rowstore.PrefixSharedBlock, block.BuildID(0, block.Reference{Round: 1})), bytes.Repeat([]byte("narrative"), 1000))
+	require.NoError(t, errors.Join(batch.Commit(), directory.Store.Sync(), directory.Close()))
+	startNodes(c, 0)
 	activateRules(t, c, 5)
 	adminConfig, err := deployment.LoadAdmin(deployment.GetAdminDirectory(filepath.Dir(c.Gateway.Directory)))
 	require.NoError(t, err)
@@ -59,12 +76,7 @@ func TestErasureDeletesTheSharedBlocksOfFormat2(t *testing.T) {
 	}, 2*time.Minute, 100*time.Millisecond)
 	require.Eventually(t, watcher.isErased.Load, 2*time.Minute, 50*time.Millisecond)
 
-	c.StopNode(0)
-	stored := c.Nodes[0]
-	identity, err := storage.NewIdentity(stored.Cluster, 0, 0, signing.GetPublicKey(stored.Key))
-	require.NoError(t, err)
-	directory, err := storage.OpenDirectory(deployment.GetDataDirectory(stored.Directory), identity)
-	require.NoError(t, err)
+	directory = stopAndOpenNode()
 	defer directory.Close()
 	blockCount := 0
 	require.NoError(t, directory.Store.Scan([]byte{rowstore.PrefixSharedBlock}, []byte{rowstore.PrefixSharedBlock + 1}, func(_, _ []byte) bool {
