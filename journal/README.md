@@ -252,11 +252,11 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [The addresses of added replicas could not be changed](bugs/copy-reaches-added-nodes.md)
 - [A corrected row was admitted after the amendment that follows it](bugs/corrected-row-replaces-later-amendment.md)
 - [A healthy abandoned bucket missed its `set_archive` record](bugs/dropped-bucket-misses-the-move.md)
-- [A payer's void cursor makes `accept-loss` refuse](bugs/void-cursor-blocks-accept-loss.md)
 - [Membership changes slowed the feeds](bugs/epochs-slow-the-feed.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
 - [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
+- [Four liars across sites exceed the simulation's 12 s](bugs/liars-exceed-the-wait-across-sites.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [With a long expiry, an overload got `503` instead of `429`](bugs/long-expiry-hides-overload.md)
 - [One lost archive entry kept all older ones from new disks](bugs/lost-entry-stops-backfill.md)
@@ -264,7 +264,6 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Obsolete votes kept a slow replica from ever voting again](bugs/obsolete-votes-fill-the-budget.md)
 - [A burst on a slow link raised the limit on shards](bugs/queue-raises-shard-limit.md)
 - [A repeated call replaced a slow or cut denial with an approval](bugs/repeated-call-replaces-denial.md)
-- [Errors on other claims kept a failing ballot from abstaining](bugs/unreliable-endpoint-prevents-abstention.md)
 - [Admitted claims miss 30 s on saturated processors](bugs/saturated-processors-delay-claims.md)
 - [The scrub missed altered evidence](bugs/scrub-missed-altered-evidence.md)
 - [A silent holder: first a lost rationale, now a stop of eviction](bugs/silent-holder-stops-eviction.md)
@@ -275,6 +274,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Some texts survived an erasure](bugs/texts-survive-an-erasure.md)
 - [A truncated prompt could vote (now a documented limit)](bugs/truncated-prompt-votes.md)
 - [A burst beyond an undeclared limit is late (open)](bugs/undeclared-limit-delays-claims.md)
+- [A payer's void cursor makes `accept-loss` refuse (open)](bugs/void-cursor-blocks-accept-loss.md)
 
 ### Fixed, unless the entry says otherwise
 
@@ -297,6 +297,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [An accepted loss revived retired keys](bugs/accepted-loss-revives-keys.md)
 - [An accepted loss revived records that an earlier one had voided](bugs/accepted-loss-revives-void-records.md)
 - [Liars could let an activation stop four honest nodes](bugs/activation-counts-false-supporters.md)
+- [A commit of version 5 kept waiting although no ballot could release it](bugs/activation-starts-no-review.md)
 - [A failed admin command changed some committees](bugs/admin-command-applies-partly.md)
 - [An admin command failed long before its timeout](bugs/admin-command-ignores-timeout.md)
 - [An admin command could succeed on a stale status](bugs/admin-reads-stale-status.md)
@@ -330,6 +331,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A bare quote before the claim ID let later amendments proceed](bugs/bare-quote-hides-claim-id.md)
 - [The benchmark counted a correct commit as contested](bugs/bench-miscounts-contested-commits.md)
 - [The benchmark reported lost decisions that the feed held](bugs/bench-reports-false-losses.md)
+- [An open blind review kept an erased narrative](bugs/blind-review-misses-erasure.md)
 - [`set-policy` refused the tier that blocks all large payouts](bugs/blocking-tier-refused.md)
 - [Bulk requests took the gateway's wait slots from live ones](bugs/bulk-takes-wait-slots.md)
 - [A burst on a batching endpoint aborts admitted claims](bugs/burst-on-a-batching-endpoint-aborts.md)
@@ -359,6 +361,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [An unsent note was lost, or shown to the next person](bugs/console-drafts.md)
 - [The console offered actions that could only fail](bugs/console-failing-choices.md)
 - [The console announced a held payout as approved](bugs/console-held-payout.md)
+- [The console hid the denials that held a retry](bugs/console-hides-late-denials.md)
 - [The console's figures and states differed from the records](bugs/console-misleading-figures.md)
 - [During an outage, the console blocked readable claims and called hidden data absent](bugs/console-outage-pages.md)
 - [The page of a settled claim kept showing an overturned payout](bugs/console-outdated-payout.md)
@@ -418,6 +421,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [The repair of a fork installed the discarded side's admins](bugs/epoch-chain-mixes-sides-of-a-fork.md)
 - [Epoch certificates exceeded the memory reservation of a page](bugs/epochs-exceed-the-read-reservation.md)
 - [Equal key changes on both sides of a fork passed the guard](bugs/equal-key-changes-pass-the-fork-guard.md)
+- [Repeats of erased claims delayed other claims](bugs/erased-repeats-delay-live-claims.md)
 - [The three hours of retention were never measured](bugs/erasure-time-unmeasured.md)
 - [An error with a usage member passed as a chunk](bugs/error-with-usage-passes-as-chunk.md)
 - [A node counted evicted segments as lost, and waited for lost entries for ever](bugs/evicted-segments-count-as-lost.md)
@@ -435,9 +439,6 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A failed context probe cost denials for minutes](bugs/failed-filler-probe-is-reused.md)
 - [A failed padded prompt discarded a denial](bugs/failed-recheck-discards-reply.md)
 - [A draft in a failed stream was paid](bugs/failed-stream-counted-as-complete.md)
-- [An open blind review kept an erased narrative](bugs/blind-review-misses-erasure.md)
-- [The console hid the denials that held a retry](bugs/console-hides-late-denials.md)
-- [A lost machine with one of two gateways fired no alert, and three alerts came late](bugs/lost-machine-fires-no-alert.md)
 - [Ballots that kept failing stopped all other late ballots](bugs/failing-ballots-fill-late-window.md)
 - [The record of false token counts never expired](bugs/false-counts-never-expire.md)
 - [A paused node reported a stalled disk](bugs/false-disk-stall.md)
@@ -515,6 +516,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [One lost claim blocked exports and retries](bugs/lost-claim-blocked-exports-and-retries.md)
 - [An export took seconds for each lost claim](bugs/lost-claims-slow-an-export.md)
 - [A lost `add-client-key` could not be repeated](bugs/lost-client-key-cannot-be-added.md)
+- [A lost machine with one of two gateways fired no alert, and three alerts came late](bugs/lost-machine-fires-no-alert.md)
 - [One lost part kept the keys of claims that were erased later](bugs/lost-part-kept-erased-keys.md)
 - [A lost policy was replaced by the current one, and a replay could differ](bugs/lost-policy-replaced-by-current.md)
 - [A lost request got no backup call, and its denial was lost](bugs/lost-request-gets-no-backup.md)
@@ -569,13 +571,14 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
 - [A paused payer blocked every payer of its database](bugs/paused-payer-blocks-peers.md)
 - [The payer exited at a failover, a revoked gateway key or a token rotation](bugs/payer-exits-at-ordinary-events.md)
+- [The simulation's payment check misjudged two correct records](bugs/payment-check-misjudges-two-cases.md)
 - [Payments were shown before their records were in a bucket](bugs/payments-precede-the-backfill.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)
 - [`/v1/payments` answered `503` later than documented](bugs/payments-time-out-late.md)
 - [A ping event failed a stream](bugs/ping-event-fails-a-stream.md)
 - [A policy could use a timestamp, and exclude an honest replica](bugs/policy-hides-timestamp.md)
-- [`policy test` judged a retry without the ballots of its earlier attempts](bugs/policy-test-ignores-earlier-attempts.md)
 - [`policy test` reported a change for the unchanged policy](bugs/policy-test-false-change.md)
+- [`policy test` judged a retry without the ballots of its earlier attempts](bugs/policy-test-ignores-earlier-attempts.md)
 - [`policy test` omitted a late dissent that a shorter window and timeout would pay](bugs/policy-test-omits-late-dissent.md)
 - [`policy test` missed a dispute that a shorter window would pay](bugs/policy-test-omits-paid-dispute.md)
 - [Brief claims preempted the context probes of a long one](bugs/preempted-probes-drop-dissent.md)
@@ -629,6 +632,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A replacement with a corrected address succeeded without effect](bugs/replacement-ignores-corrected-address.md)
 - [A node that replayed a partition voted on every old claim at once](bugs/replay-floods-the-model.md)
 - [A disk that had met the other side of a fork failed its own replay](bugs/replay-of-a-forked-slot.md)
+- [A restart of all nodes reported evicted rationales as lost](bugs/replay-reports-lost-rationales.md)
 - [Large replies and claims exceeded the documented memory](bugs/replies-exceed-memory.md)
 - [The end of a reply reached the log](bugs/reply-text-in-log.md)
 - [A new required fact barred adjusters from overturning earlier commits](bugs/required-fact-blocks-overturn.md)
@@ -683,6 +687,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A server without version listings stopped the archiver](bugs/server-without-version-listing-stopped-archiving.md)
 - [`set-archive` dropped buckets that it had never read](bugs/set-archive-dropped-unread-buckets.md)
 - [`set-archive` and `apply` dropped the only full bucket](bugs/set-archive-drops-the-full-bucket.md)
+- [Narratives in the shared blocks of format 2 survived an erasure](bugs/shared-blocks-survive-an-erasure.md)
 - [A Go client deleted the gateway's checkpoint](bugs/shared-directory-loses-checkpoint.md)
 - [A gateway pause of under 0.3 s can reorder overlapping amendments](bugs/short-gateway-pause-reorders.md)
 - [Short log replies delayed every payment](bugs/short-log-replies-delay-payments.md)
@@ -709,6 +714,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [An overload of the model endpoints paid disputed claims](bugs/small-endpoints-lose-dissent.md)
 - [A volume snapshot beside an older node directory counted as intact](bugs/snapshot-beside-older-witness.md)
 - [A run of similar claims muted the replicas that denied them](bugs/sorted-batch-mutes-dissenters.md)
+- [`archive verify` counted a claim as erased while a snapshot had its facts](bugs/spare-snapshot-keeps-erased-facts.md)
 - [A spreadsheet's error value was decided as a narrative](bugs/spreadsheet-error-as-narrative.md)
 - [`accept-loss` reported success with the proposal of an earlier loss](bugs/stale-loss-proposal.md)
 - [A dead node's report, or liars, ended a complete page early](bugs/stale-report-truncates-payments.md)
@@ -744,12 +750,14 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A node that knew no current key never rejoined](bugs/unknown-keys-strand-a-node.md)
 - [An amendment that got `409 unknown_predecessor` was admitted later](bugs/unknown-predecessor-is-ordered.md)
 - [A stream with an unknown error event voted](bugs/unknown-stream-event-ignored.md)
+- [Errors on other claims kept a failing ballot from abstaining](bugs/unreliable-endpoint-prevents-abstention.md)
 - [A request that was never sent counted as a lost sample](bugs/unsent-request-counts-as-lost.md)
 - [A learner whose model had never answered was promoted](bugs/untested-learner-is-promoted.md)
 - [An unusable reply was a ballot and a sign of health](bugs/unusable-reply-is-a-ballot.md)
 - [A witness that could not be saved hid every later rollback](bugs/unwritable-witness-hides-rollback.md)
 - [`quorate up` never became ready after a replacement](bugs/up-after-replacement.md)
 - [An upgrade with a full stop was taken for a restore](bugs/upgrade-taken-for-a-restore.md)
+- [Payments preceded records whose tiles were deleted during a backlog](bugs/upload-cursor-outlives-its-tiles.md)
 - [A slow upload was reported as an invalid claim](bugs/upload-timeout-is-invalid-claim.md)
 - [A valid prompt was refused, and stopped the next start](bugs/valid-prompt-is-refused.md)
 - [Valid streams and reasoning blocks were misparsed](bugs/valid-replies-misparsed.md)
@@ -757,6 +765,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [`verify` accepted certified records that did not belong to their document](bugs/verify-accepts-foreign-members.md)
 - [`archive verify` counted what retention had deleted as lost](bugs/verify-counted-retention-as-a-loss.md)
 - [`archive verify --extends` refuses a whole bucket after a change of keys](bugs/verify-extends-after-an-epoch.md)
+- [`archive verify` failed while one committee had no record](bugs/verify-fails-on-an-empty-committee.md)
 - [`verify` ignored an edited decision beside a `standing`](bugs/verify-ignores-members-of-error.md)
 - [`verify` missed a fork that two proofs showed](bugs/verify-misses-fork.md)
 - [`verify` refused three genuine documents](bugs/verify-refuses-genuine-documents.md)
@@ -774,9 +783,6 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A waiting denial could be neither approved nor overturned](bugs/waiting-commit-cannot-be-overturned.md)
 - [The waiting total counted an amendment on top of its original](bugs/waiting-total-repeats-amendments.md)
 - [A queued commit kept the cause `abstentions` after a waiver](bugs/waiver-leaves-the-cause-abstentions.md)
-- [A commit of version 5 kept waiting although no ballot could release it](bugs/activation-starts-no-review.md)
-- [The simulation's payment check misjudged two correct records](bugs/payment-check-misjudges-two-cases.md)
-- [Four liars across sites exceed the simulation's 12 s](bugs/liars-exceed-the-wait-across-sites.md)
 - [A complete page could omit shown payments after a change of the voters](bugs/watermark-ignores-new-voters.md)
 - [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)
