@@ -293,6 +293,33 @@ func TestActivationForgetsNoDissentOfRulesVersion5(t *testing.T) {
 	f.verifyDecisionAudits()
 }
 
+// The record of such an abort has the verdict of its only answer, but not the author.
+func TestWaiverOfAbstentionsKeepsTheLoneRivalOfRulesVersion5(t *testing.T) {
+	for name, test := range map[string]struct {
+		aborted, retried, action, expectedCause string
+		expectedCents                           int64
+	}{
+		"lone denial":                {"D............", "AAAADAAAAAAAA", record.ActionAddWaiver, "earlier_dissent", 0},
+		"beside an abstention":       {"D-...........", "AAAADAAAAAAAA", record.ActionAddWaiver, "earlier_dissent", 0},
+		"lone approval of a denial":  {"A............", "DDDDADDDDDDDD", record.ActionAddWaiver, "earlier_dissent", 0},
+		"lone answer that agrees":    {"A............", "AAAADAAAAAAAA", record.ActionAddWaiver, "", 400_000},
+		"no answer":                  {"-............", "AAAADAAAAAAAA", record.ActionAddWaiver, "", 400_000},
+		"waiver that covers dissent": {"D............", "AAAADAAAAAAAA", record.ActionAddDissentWaiver, "", 400_000},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixtureWithRules(t, 5)
+			f.advanceOrderingTime(0)
+			f.decideWithoutTally("A", test.aborted)
+			f.activateLatestRules()
+			f.decidePattern("A", test.retried)
+			f.requireHistory("A", 0, "abstentions")
+			f.setWaivers(test.action, 0)
+			f.requireHistory("A", test.expectedCents, test.expectedCause)
+			f.verifyDecisionAudits()
+		})
+	}
+}
+
 func TestClosedAbortEndsItsOwedBallotsInTheSameCommit(t *testing.T) {
 	f := newFixture(t, Options{})
 	f.decideWithoutTally("A", noBallots)

@@ -29,6 +29,8 @@ type Ballot struct {
 	CorrelatedWith replicaset.Set
 	// Awaited is true if the decision waits for the replica's next ballot.
 	Awaited bool
+	// LoneVerdict is that of the only answer of an abort of rules version 5, which may be this ballot. Its record names no author.
+	LoneVerdict claim.Verdict
 	// Form and SecondForm have claim.NoVerdict for an abstention and for a ballot that is not cast.
 	Form, SecondForm claim.Form
 	// Abstention is the cause that the first ballot gives if it is an abstention. It may be nil.

@@ -39,6 +39,15 @@ func (r *Rule) RestoreAbort(aborted *claim.Decision) []Ballot {
 	for replica := range participants.All() {
 		ballots[replica] = Ballot{Cast: true}
 	}
+	if explanation := aborted.Explanation; explanation != nil && explanation.Approvals+explanation.Denials == 1 {
+		verdict := claim.Deny
+		if explanation.Approvals == 1 {
+			verdict = claim.Approve
+		}
+		for replica := range (participants &^ replicaset.New(aborted.ListMissingReplicas()...)).All() {
+			ballots[replica].LoneVerdict = verdict
+		}
+	}
 	if aborted.Ballots != nil {
 		for _, answer := range aborted.Ballots.Answers {
 			ballots[answer.Replica] = Ballot{Cast: true, Form: answer.First, SecondForm: answer.Second}
@@ -99,14 +108,19 @@ func (r *Rule) newRetryTally(form *claim.Form, input Input, policy *checker.Poli
 		if attemptIndex < len(input.Aborts) {
 			familyIndex = input.Aborts[attemptIndex].FamilyIndexes[replica]
 		}
+		answers := []*claim.Form{&ballot.Form, &ballot.SecondForm}
 		switch {
 		case input.Waivers.getReplicas().Contains(replica):
+			// A waiver ends an abstention, but not a rival answer that the record only fails to attribute.
+			if ballot.LoneVerdict != claim.NoVerdict && ballot.LoneVerdict != form.Verdict {
+				answers[0] = &claim.Form{Verdict: ballot.LoneVerdict}
+			}
 		case !ballot.Cast:
 			t.outstanding, t.allFamilies[familyIndex] = t.outstanding.With(replica), true
 		case ballot.isAbstention():
 			t.abstainers, t.finalFamilies[familyIndex] = t.abstainers.With(replica), true
 		}
-		for _, answer := range []*claim.Form{&ballot.Form, &ballot.SecondForm} {
+		for _, answer := range answers {
 			switch {
 			case answer.Verdict == claim.NoVerdict:
 			case answer.Verdict == form.Verdict && (form.Verdict == claim.Deny || Agree(answer, form, policy)):

@@ -197,6 +197,8 @@ func (s *simulation) getLoggedKind(attempt *attemptTally, replica int, verdict c
 	switch {
 	case attempt.missing.Contains(replica):
 		return missingBallot
+	case attempt.mayHaveLoneRival(replica, verdict):
+		return unattributedBallot
 	case attempt.hasBallots || !attempt.decision.IsCommit():
 		return classifyVerdict(attempt.verdicts[replica], verdict)
 	case isTimely:
@@ -207,6 +209,15 @@ func (s *simulation) getLoggedKind(attempt *attemptTally, replica int, verdict c
 		return rivalBallot
 	}
 	return missingBallot
+}
+
+// mayHaveLoneRival reports whether t is an abort of version 5 that has counted replica, and whose only answer is a rival of verdict.
+func (t *attemptTally) mayHaveLoneRival(replica int, verdict claim.Verdict) bool {
+	if t.hasBallots || t.decision.IsCommit() || slices.Contains(t.decision.ListMissingReplicas(), replica) {
+		return false
+	}
+	explanation := t.decision.Explanation
+	return explanation.Approvals+explanation.Denials == 1 && (explanation.Denials == 1) == (verdict == claim.Approve)
 }
 
 // findRivals returns the replicas whose logged answer has the other verdict.

@@ -127,11 +127,22 @@ var ballotHolds = []claim.Hold{claim.AwaitingBallots, claim.MissingBallots, clai
 // listJustifiedHolds returns the holds that the logged ballots of tally can have.
 func (s *simulation) listJustifiedHolds(tally *attemptTally, rule paymentRule, mayHaveTimedOut bool) (holds []claim.Hold) {
 	own, earlier := s.listBallots(tally, s.getLoggedKind)
+	for index, logged := range earlier {
+		if logged.kind == unattributedBallot && rule.waived.Contains(logged.replica) {
+			earlier[index].kind = rivalBallot
+		} else if logged.kind == unattributedBallot {
+			earlier[index].kind = abstainingBallot
+		}
+	}
 	for _, rule.hasTimedOut = range []bool{false, mayHaveTimedOut} {
-		if !rule.ignoresAbstentions || len(earlier) == 0 {
-			holds = append(holds, rule.findHold(own, earlier))
-		} else {
+		switch {
+		case rule.ignoresAbstentions && len(earlier) > 0:
 			holds = append(holds, rule.findHold(own, nil), claim.EarlierDissent, rule.getWaitingHold())
+		case tally.hasBallots:
+			holds = append(holds, rule.findHold(own, earlier))
+		default:
+			// own is only an estimate, which may take abstentions for rivals. checkRelease tests whether those ballots confirm the commit.
+			holds = append(holds, rule.findRetryHold(own, earlier))
 		}
 	}
 	if slices.Contains(holds, claim.LateDissent) {

@@ -17,6 +17,8 @@ const (
 	rivalBallot      ballotKind = "rival"
 	abstainingBallot ballotKind = "abstains"
 	missingBallot    ballotKind = "missing"
+	// unattributedBallot may be the lone rival answer of an abort of version 5. It abstains, and is a rival once it is waived.
+	unattributedBallot ballotKind = "unattributed"
 )
 
 // ballot is the part of one replica in one attempt, with its family in that attempt.
@@ -87,7 +89,13 @@ func (r paymentRule) findHold(own, earlier []ballot) claim.Hold {
 		return claim.Abstentions
 	case r.isInconclusive(own):
 		return r.getWaitingHold()
-	case len(earlier) == 0:
+	}
+	return r.findRetryHold(own, earlier)
+}
+
+// findRetryHold is findHold for a commit that its own ballots confirm.
+func (r paymentRule) findRetryHold(own, earlier []ballot) claim.Hold {
+	if len(earlier) == 0 {
 		return ""
 	}
 	ballots := slices.Concat(own, earlier)

@@ -178,6 +178,8 @@ func TestRecoveryVerifiesReportedHeadersOnceTheirEpochIsCertified(t *testing.T) 
 func TestSeedsOfEarlierFailuresPass(t *testing.T) {
 	for name, options := range map[string]Options{
 		"one liar dissents under two families":      {Seed: 710092, HasDisputes: true, ChangesMembership: true},
+		"waiver of a lone denial of version 5":      {Seed: 809440, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
+		"liars abstain in a disputed retry":         {Seed: 809122, HasDisputes: true, ChangesMembership: true},
 		"replacement and exclusion in one commit":   {Seed: 800176},
 		"activation leaves no ballot that releases": {Seed: 710116, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 	} {

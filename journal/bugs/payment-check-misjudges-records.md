@@ -1,11 +1,12 @@
-# The simulation's payment check misjudged two correct records
+# The simulation's payment check misjudged correct records
 
-**Found by** fresh seeds of the cluster simulation. The ledger was right in both cases.
+**Found by** fresh seeds of the cluster simulation. The ledger was right in each case.
 
 | Seeds | Records | Mistake of the check | Fix |
 |---|---|---|---|
 | 710092 | One liar denies an abort, moves to another family, and denies the retry. The retry is paid, because a contest needs two replicas. | A released commit embeds no ballots, so the liar's second denial counted as a missing ballot. | It is a rival if the liar has signed it and the record has counted it. A missing or agreeing ballot of any other replica is judged as before. |
 | 710313, 800176 | One commit replaces a key and then excludes the old one. An abort of that commit awaits the new key's ballot. | The exclusion lasted until the end of the commit, but the ledger ends it before the commit's decisions. | The exclusion never takes effect, so it also waives nothing. |
+| 809122 | Two liars abstain in a retry, which the denials of its abort hold as `earlier_dissent`. | That commit embeds no ballots. The check took both liars for rivals, and expected `late_dissent`. | For such a commit, only the ballots of all attempts together justify a hold. Its own are still checked against the signed votes. |
 
 Under version 5, a liar's logged denial in an abort now counts towards a contest, unless the retry excludes it. It never counted before.
 
