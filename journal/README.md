@@ -782,10 +782,8 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A waiting denial could be neither approved nor overturned](bugs/waiting-commit-cannot-be-overturned.md)
 - [The waiting total counted an amendment on top of its original](bugs/waiting-total-repeats-amendments.md)
 - [A queued commit kept the cause `abstentions` after a waiver](bugs/waiver-leaves-the-cause-abstentions.md)
-- [A commit of version 5 kept waiting although no ballot could release it](bugs/activation-starts-no-review.md)
 - [A waiver of abstentions ended the lone denial of a version 5 abort](bugs/waiver-ends-lone-denial.md)
 - [The simulation's payment check misjudged correct records](bugs/payment-check-misjudges-records.md)
-- [Four liars across sites exceed the simulation's 12 s](bugs/liars-exceed-the-wait-across-sites.md)
 - [A complete page could omit shown payments after a change of the voters](bugs/watermark-ignores-new-voters.md)
 - [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)

@@ -32,7 +32,7 @@ func (s *simulation) addTally(decided *submission, decisionTime time.Time) {
 	decision, voters := decided.decision, s.getVoters(decided.decision.MembershipEpoch)
 	tally := &attemptTally{
 		submission: decided, recordIndex: s.getLastRecordIndex(), decisionTime: decisionTime,
-		voters: voters &^ s.log.waivers.excluded, excluded: s.log.waivers.excluded,
+		voters: voters &^ s.log.waivers.excluded, excluded: s.findExcluded(decision),
 		hasBallots: decision.Ballots != nil && (decision.IsCommit() || decision.RulesVersion >= 6),
 	}
 	decided.tally, s.log.tallies[tally.recordIndex] = tally, tally

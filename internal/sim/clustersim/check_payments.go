@@ -15,13 +15,27 @@ type waiverState struct {
 	byAdmin, withDissent, excluded, removed replicaset.Set
 	// replaced holds the replicas whose keys the current commit replaces.
 	replaced replicaset.Set
+	// removedBeforeVersion6 holds the replicas whose removal has ended their exclusion, if they had one.
+	removedBeforeVersion6 replicaset.Set
 }
 
 // applyEndedEpoch follows the last record. A removal takes effect after its commit.
 func (s *simulation) applyEndedEpoch() {
 	if w := &s.log.waivers; s.log.commitStarts[uint64(len(s.log.records))] {
 		w.replaced, w.removed = 0, s.getMembership().GetRemoved()
+		if s.log.rulesVersion < 6 {
+			w.removedBeforeVersion6 = w.removed
+		}
 	}
+}
+
+// findExcluded returns the replicas whose ballots decision omits in all attempts. Only under version 6 does an exclusion outlast a removal.
+func (s *simulation) findExcluded(decision *claim.Decision) replicaset.Set {
+	ended := s.log.waivers.removedBeforeVersion6
+	if decision.RulesVersion < 6 {
+		ended = s.log.waivers.removed
+	}
+	return s.log.waivers.excluded &^ (ended &^ s.getVoters(decision.MembershipEpoch))
 }
 
 func (s *submission) isWaiting() bool { return s.effective.Hold == claim.AwaitingBallots }
