@@ -85,11 +85,12 @@ has_shown_more_than() { (($(wc -l <shown) > $1)); }
 has_reread() { read_payments reread-cursor >>reread && (($(wc -l <reread) >= $1)); }
 
 move_archive() {
-  local previous_url=$archive
+  local previous_url=$archive flags=(--allow-lost)
   archive=$(get_bucket_url "$1")
   "$quorate" admin set-archive prod/admin "$previous_url" "$archive" >>admin.log 2>&1
-  # One of the two buckets has no versioning.
-  "$quorate" admin set-archive prod/admin "$archive" --allow-lost --allow-single-copy --timeout 10m >>admin.log 2>&1
+  # The versioned bucket must be accepted without the flag.
+  [[ $archive == s3://quorate-versioned/* ]] || flags+=(--allow-single-copy)
+  "$quorate" admin set-archive prod/admin "$archive" "${flags[@]}" --timeout 10m >>admin.log 2>&1
 }
 
 # is_diagnosed succeeds once the committee serves, or the next step is to accept a loss without a flag.

@@ -43,11 +43,14 @@ func (b readOnlyBucket) Put(_ context.Context, key string, _ []byte, _ bucket.Ve
 	return fs.ErrPermission
 }
 
-// refusalWatcher is a log that calls stop when the archiver refuses the bucket of another instance.
-type refusalWatcher struct{ stop func() }
+// refusalWatcher is a log that calls stop at a line with expectedText.
+type refusalWatcher struct {
+	expectedText string
+	stop         func()
+}
 
 func (w refusalWatcher) Write(line []byte) (int, error) {
-	if bytes.Contains(line, []byte("the bucket belongs to")) {
+	if bytes.Contains(line, []byte(w.expectedText)) {
 		w.stop()
 	}
 	return len(line), nil
@@ -59,7 +62,7 @@ func (c *archivedCluster) requireArchiverRefuses() {
 	ctx, cancel := context.WithCancel(c.ctx)
 	defer cancel()
 	archiver.Run(ctx, archiver.Options{
-		Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusalWatcher{cancel}, nil)),
+		Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusalWatcher{"quorate archiver take-over", cancel}, nil)),
 		OpenBucket: func(string) (bucket.Bucket, error) { return readOnlyBucket{c.objects, c.t, cancel}, nil },
 	})
 	require.NoError(c.t, c.ctx.Err())
@@ -314,7 +317,7 @@ func TestMarkedRehearsalWritesNoEmptyBucketOfTheOriginal(t *testing.T) {
 	defer cancel()
 	empty := testbucket.Open(t)
 	archiver.Run(ctx, archiver.Options{
-		Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusalWatcher{cancel}, nil)),
+		Config: c.Config, Source: source, Logger: slog.New(slog.NewTextHandler(refusalWatcher{"the bucket belongs to", cancel}, nil)),
 		OpenBucket: func(string) (bucket.Bucket, error) { return readOnlyBucket{empty, t, cancel}, nil },
 	})
 	require.NoError(t, c.ctx.Err())

@@ -96,10 +96,14 @@ func (s *simulation) checkVerification(whole objectMap) {
 		switch evidenceKeys := slices.Concat(whole.listKeys("/evidence/"), whole.listKeys("/policies/")); s.random.IntN(5) {
 		case 0:
 			key := drawElement(s, s.listTileKeys(whole))
-			// An earlier generation can supply a deleted tile.
-			_, tilePath, _ := strings.Cut(key, "/tile/")
-			isOnlyCopy := len(whole.listKeys("/tile/"+tilePath)) == 1
-			damage, loss = s.damageObject(objects, key, isDeletion && isOnlyCopy), errors.New("a tile is damaged")
+			damage, loss = s.damageObject(objects, key, isDeletion), errors.New("a tile is damaged")
+			if isDeletion {
+				// An earlier generation can supply a deleted tile, but only with equal content.
+				_, tilePath, _ := strings.Cut(key, "/tile/")
+				maps.DeleteFunc(objects, func(otherKey string, content []byte) bool {
+					return strings.HasSuffix(otherKey, "/tile/"+tilePath) && bytes.Equal(content, whole[key])
+				})
+			}
 		case 1, 2:
 			key := drawElement(s, evidenceKeys)
 			damage = s.damageObject(objects, key, isDeletion || isIndexKey(key))
