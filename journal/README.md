@@ -217,6 +217,7 @@ membership-7 does not set `added_addresses`, which its fix needs. Of the limits,
 
 - [archive-simulation](archive-simulation.md): A seeded judge of the archiver, eviction and restore.
 - [version-6-test-changes](version-6-test-changes.md): A second reading of the tests that version 6 changed.
+- [second-readings](second-readings.md): A second reading of the later changes to tests, and of the tests that are gone.
 - [simulation](simulation.md): Running production replicas from one seed.
 - [attack-search](attack-search.md): Searching for attacks against an oracle.
 - [benchmark-harness](benchmark-harness.md): How the benchmark takes its measures.

@@ -1,0 +1,47 @@
+# Second readings of changed tests
+
+A reader who wrote none of the changes continued [the first reading](version-6-test-changes.md). No change hides a defect.
+
+## The simulation's payment check (`69956dd9`)
+
+The reader ran both seeds with the earlier check, and compared the records with the signed votes and `docs/reference`.
+
+- **710092: the payment is right.** All three honest replicas of four approve in both attempts, and no ballot is missing or abstains. One liar denies twice, under two families, and a contest needs two replicas.
+  The check took its second denial for missing. A rival is judged at least as strictly as a missing ballot, except beside that replica's own rival in another family.
+- **710313: no payment was in question.** An abort lists a replaced key's successor as missing, and the ledger ends the old key's exclusion before the commit's decisions. The check is stricter, because that exclusion now waives nothing.
+- The check of version 5 now counts a liar's denial in an abort, and the liveness check has lost an exception. Both are stricter.
+
+## Tests of `61b2c117` that are gone
+
+| Test | Successor | Verdict |
+|---|---|---|
+| `TestUndecidedAttemptFollows…`, `TestAbortWaitsForPromoted…` | The same under version 5, and `TestAttemptKeepsTheVotersOfItsAdmission` | As strict. |
+| `TestConversionOfEachAcceptedNumber…` | `TestEachAcceptedNumberReadsBackUnchanged` | Stricter. |
+| `TestDeclaredContextCausesNoPaddedPrompt` | `TestDeclaredContextCausesAPaddedPromptOnlyForTheFirstLongCount` | The same votes and exact counts. The padded prompt is the cost of a fix. |
+| `TestEpochsDoNotShortenAPage…` | `TestPageLimitFallsToOneRecord`, and the console's check of its `Prefer` header | Less strict: nothing checked that the header lifts the cap. `TestEpochsDoNotShortenAPageThatOmitsThem` now does. |
+| `TestErasureLocatesAReply…` | `TestErasureRemovesAReplyWhoseVoteWasNotCounted` | Stricter: an expected failure became a test on a cluster. |
+| `TestErasureRemovesTheFacts…`, `TestErasureRemovesTheText…` | `TestErasureKeepsTheEvidenceOfAFailedCheckVerifiable`, `TestVoteWithMoreText…` | Two expected failures were **inverted, not fixed**. [The text stays by design](bugs/texts-survive-an-erasure.md#the-text-in-an-exclusion-record-stays), bounded and reported. |
+| `TestLateVotesWithoutAShardBacklog…` | Tests of the pacer, the detector and their wiring | As strict in parts, but none covers the whole path. The old expected failure passed as a plain test in one run. |
+
+## Changes from `1553cf72` to `7fd15ee8`
+
+Three were less strict, and are restored:
+
+- `requireArchiverRefuses` no longer required the refusal to name `quorate archiver take-over`.
+- `archivesim` never deleted a tile whose path an earlier generation has, even with other content. It now deletes the tile and its equal copies.
+- `check-total-loss.sh` passed `--allow-single-copy` for the versioned bucket too, and so could not show [a wrong refusal](bugs/single-copy-after-a-restore.md).
+
+The exception in `clustersim`'s liveness check tolerated [a defect](bugs/activation-starts-no-review.md); both are gone. The other changes add cases or move a call.
+
+## Other changes
+
+| Change | Verdict |
+|---|---|
+| `TestSegmentThatThePeersHaveEvictedIsNotLost` | Stricter: each peer is the faulty one in turn. |
+| `TestDissentDoesNotReduceTheCapacityOfAReplica` | As strict for version 5. Less strict for version 6, where three consecutive dissents [limit the capacity on purpose](bugs/false-report-of-room.md); another test fixes that boundary. |
+| The eviction tests' expiry, from 2 s to 8 s | As strict. It is a parameter of the fixture, and no assertion changed. |
+| The mutant `unusable-reply-shows-health` | It plants the same defect, and is caught. |
+| The alert cases | Stricter: three alerts must fire earlier, and have more healthy cases. |
+| `TestTruncatedPromptOfANewLengthIsNoBaseline`, `TestAmendmentFromAPipe…` | Stricter. The rest of each bug is an expected failure. |
+| `TestFirstPromptsOfGrowingLength…`, `TestSlightTruncationAtAUsualContextSize…` | They allow the first padded prompt, which a fix needs, and bound its delay or count. |
+| `TestByzantineLagKeepsTheWaitBounded`, the JSON check of `conformance` | As strict. |
