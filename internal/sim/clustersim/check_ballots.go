@@ -141,7 +141,7 @@ type ballotSource func(attempt *attemptTally, replica int, verdict claim.Verdict
 func (s *simulation) listBallots(commit *attemptTally, getKind ballotSource) (own, earlier []ballot) {
 	listAttempt := func(attempt *attemptTally) (ballots []ballot) {
 		voters := attempt.voters &^ commit.excluded
-		if !attempt.hasBallots && !attempt.decision.IsCommit() && attempt.decision.Timing.Trigger == claim.Expiry {
+		if timing := attempt.decision.Timing; !attempt.hasBallots && !attempt.decision.IsCommit() && timing != nil && timing.Trigger == claim.Expiry {
 			// Before version 6, a retry fills in the ballots that an abort lacked at its expiry.
 			voters &^= replicaset.New(attempt.decision.ListMissingReplicas()...)
 		}

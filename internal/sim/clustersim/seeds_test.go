@@ -181,6 +181,7 @@ func TestSeedsOfEarlierFailuresPass(t *testing.T) {
 		"waiver of a lone denial of version 5":      {Seed: 809440, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 		"liars abstain in a disputed retry":         {Seed: 809122, HasDisputes: true, ChangesMembership: true},
 		"removal ends an exclusion in version 5":    {Seed: 812230, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
+		"abort of version 5 has no timing":          {Seed: 815260, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 		"replacement and exclusion in one commit":   {Seed: 800176},
 		"activation leaves no ballot that releases": {Seed: 710116, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 	} {
