@@ -9,6 +9,7 @@
 | 809122 | Two liars abstain in a retry, which the denials of its abort hold as `earlier_dissent`. | That commit embeds no ballots. The check took both liars for rivals, and expected `late_dissent`. | For such a commit, only the ballots of all attempts together justify a hold. Its own are still checked against the signed votes. |
 | 812230 | A liar denies an abort, is excluded, and is removed under version 5. Its denial and another hold the retry. | The exclusion outlasted the removal, as it does only under version 6. | Such a denial counts, both for a hold and against a release. |
 | 815260 | An abort of version 5 has no `timing`, because its admission preceded the ledger's first time. | It dereferenced that member. | Such an abort is not known to have expired, so a retry fills in none of its ballots. |
+| 816000 | Under version 5, a retry is paid after the admin has waived the dissent of a removed replica. | It required the record to name that waiver, which only version 6 does. | For a record of version 5, a former voter's waiver of dissent need only be in force. |
 
 Under version 5, a liar's logged denial in an abort now counts towards a contest, unless the retry excludes it. It never counted before.
 

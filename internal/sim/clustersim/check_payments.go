@@ -173,7 +173,8 @@ func (s *simulation) checkRelease(tally *attemptTally, rule paymentRule, waivers
 		earlier = nil
 	}
 	if rule.ignoresAbstentions {
-		// Version 5 only tests the answers of each abort.
+		// Version 5 only tests the answers of each abort, and its records name no waiver of a former voter.
+		rule.waivedWithDissent |= s.log.waivers.withDissent &^ s.getVoters(tally.decision.MembershipEpoch)
 		for _, aborted := range listRepeatedAborts(tally.submission) {
 			if ballots, _ := s.listBallots(aborted.tally, func(attempt *attemptTally, replica int, _ claim.Verdict) ballotKind {
 				if tally.excluded.Contains(replica) {

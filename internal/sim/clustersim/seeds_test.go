@@ -182,6 +182,7 @@ func TestSeedsOfEarlierFailuresPass(t *testing.T) {
 		"liars abstain in a disputed retry":         {Seed: 809122, HasDisputes: true, ChangesMembership: true},
 		"removal ends an exclusion in version 5":    {Seed: 812230, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 		"abort of version 5 has no timing":          {Seed: 815260, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
+		"version 5 waives a former voter":           {Seed: 816000, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 		"replacement and exclusion in one commit":   {Seed: 800176},
 		"activation leaves no ballot that releases": {Seed: 710116, HasDisputes: true, ChangesMembership: true, RulesVersion: 5},
 	} {
