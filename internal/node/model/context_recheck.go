@@ -38,6 +38,10 @@ type contextRecheck struct {
 	// unjudged holds the prompts that have voted before their padded prompt returned. Only its result makes them samples.
 	unjudged     []exchangeSize
 	blockedCount int
+	// baselineWordCount is the length of the padded prompt that the first sample still needs, or 0.
+	baselineWordCount int
+	// demandTime is when a padded prompt was first needed after the last result, or zero.
+	demandTime time.Time
 }
 
 type densitySample struct {
@@ -68,15 +72,25 @@ type fitQuery struct {
 	startTime time.Time
 	// isRecentlyMeasured is true if size comes from padded prompts within resultLifetime.
 	isRecentlyMeasured bool
-	// mayWait is false once a prompt that no sample can judge must vote without its padded prompt.
-	mayWait bool
+	// maxDuration is a result of computeMaxCallDuration, or 0.
+	maxDuration time.Duration
 }
 
 // computeMaxCallDuration bounds a call whose prompt no sample can judge, so that a slow padded prompt costs no whole prompt
 // its vote. A server that truncates reads at most twice as much of a padded prompt as of a claim, so it is not much slower.
-// An argument of 0 sets no bound.
-func computeMaxCallDuration(expiry, requestTimeout time.Duration) time.Duration {
-	return min(cmp.Or(expiry, math.MaxInt64)/5*4, cmp.Or(requestTimeout, math.MaxInt64)-4*measurementPollInterval)
+// An expiry of 0 sets no bound. Under a declared limit no reply waits, because it would hold a slot, and its
+// claim may have spent an unknown part of the expiry in the node's queue.
+func computeMaxCallDuration(expiry time.Duration, settings *CallSettings) time.Duration {
+	if settings.MaxConcurrency > 0 || settings.RequestsPerMinute > 0 || settings.TokensPerMinute > 0 {
+		return 0
+	}
+	return min(cmp.Or(expiry, math.MaxInt64)/5*4, cmp.Or(settings.GetRequestTimeout(), math.MaxInt64)-4*measurementPollInterval)
+}
+
+// mayWait is false once padded prompts have proven too slow or keep failing, so that such a fault delays only the calls at its onset.
+func (c *contextRecheck) mayWait(query fitQuery) bool {
+	isLate := !c.demandTime.IsZero() && time.Since(c.demandTime) >= query.maxDuration || c.last.endTime.Sub(c.last.startTime) >= query.maxDuration
+	return !isLate && time.Since(query.startTime) < query.maxDuration
 }
 
 // checkFit is not final until e has answered a padded prompt, if the count suggests a truncation or no sample can judge it.
@@ -94,6 +108,9 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 	if c.last.reducedSize.IsLimit {
 		return true, c.last.reducedSize.checkFit(exchange)
 	}
+	if c.baselineWordCount > 0 {
+		c.startPadding(e, c.baselineWordCount)
+	}
 	switch {
 	case exchange.promptTokenCount < minDoubtfulTokens:
 	case len(c.samples) == 0 && query.isRecentlyMeasured || exchange.getDensity() <= densityMargin*c.getMaxDensity() || c.isDoubtful(exchange):
@@ -101,21 +118,27 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 	case c.last.wordCount >= wordCount && (c.last.endTime.After(startTime) || c.last.startTime.Equal(startTime)):
 		// A padded prompt has overlapped or followed the call.
 		c.recordDensity(exchange)
-	case query.mayWait:
+	case c.mayWait(query):
 		c.startPadding(e, wordCount)
 		return false, nil
 	case len(c.samples) == 0:
-		// Without a baseline, every long prompt would wait while the endpoint leaves padded prompts unanswered.
+		c.baselineWordCount = wordCount
 		c.startPadding(e, wordCount)
 		c.recordDensity(exchange)
 	default:
-		c.startPadding(e, wordCount)
+		// The first prompt of each length is usually whole, and a padded prompt for each would strain a small endpoint.
+		if slices.ContainsFunc(c.unjudged, func(earlier exchangeSize) bool { return hasSimilarLength(earlier.promptBytes, exchange) }) {
+			c.startPadding(e, wordCount)
+		}
 		c.unjudged = append(c.unjudged[max(0, len(c.unjudged)-minGeneralSampleCount+1):], exchange)
 	}
 	return true, nil
 }
 
 func (c *contextRecheck) startPadding(e *endpoint, wordCount int) {
+	if c.demandTime.IsZero() {
+		c.demandTime = time.Now()
+	}
 	if !c.isRunning && c.schedule.isDue() {
 		c.isRunning = true
 		go c.sendPadding(e, wordCount, c.schedule.getTimeout())
@@ -128,6 +151,11 @@ func hasSimilarLength(promptBytes int, exchange exchangeSize) bool {
 
 // judgePrompts takes the result of a padded prompt, which shows that a prompt of under half its length was whole.
 func (c *contextRecheck) judgePrompts(result recheckResult) {
+	if c.baselineWordCount > 0 && result.reducedSize.IsLimit {
+		c.samples, c.baselineWordCount = nil, 0
+	} else if c.baselineWordCount <= result.wordCount {
+		c.baselineWordCount = 0
+	}
 	c.unjudged = slices.DeleteFunc(c.unjudged, func(exchange exchangeSize) bool {
 		isWhole := !result.reducedSize.IsLimit && 2*exchange.promptTokenCount <= result.wordCount
 		if isWhole {
@@ -208,7 +236,7 @@ func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Du
 		result.reducedSize = ContextSize{TokenCount: keptCount, IsLimit: true}
 		slog.Warn("model server truncates prompts that its measured or declared context should hold", "context_tokens", keptCount)
 	}
-	result.endTime = time.Now()
+	result.endTime, c.demandTime = time.Now(), time.Time{}
 	c.judgePrompts(result)
 	c.last, c.schedule = result, paddingSchedule{timeout: c.schedule.timeout}
 }

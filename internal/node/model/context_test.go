@@ -481,6 +481,38 @@ func TestSlowPaddedPromptDelaysNoFirstPromptBeyondItsTimeouts(t *testing.T) {
 	}
 }
 
+func TestSlowPaddedPromptDelaysOnlyTheFirstCall(t *testing.T) {
+	captureStandardLog(t)
+	for _, paddingLatency := range []time.Duration{35 * time.Second, 24 * time.Hour} {
+		require.Equal(t, 8*time.Second, slices.Max(askFirstPrompts(t, "", 8*time.Second, paddingLatency)[1:]), paddingLatency)
+	}
+}
+
+func TestNoFirstPromptWaitsUnderADeclaredLimit(t *testing.T) {
+	for _, limit := range []string{`, "max_concurrency": 8`, `, "requests_per_minute": 60`, `, "tokens_per_minute": 30000`} {
+		require.Equal(t, 2*time.Second, slices.Max(askFirstPrompts(t, limit, 2*time.Second, 2*time.Second)), limit)
+	}
+}
+
+func TestUntestedBaselineRepeatsItsPaddedPrompt(t *testing.T) {
+	captureStandardLog(t)
+	for _, limit := range []string{"", `, "max_concurrency": 8`} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &contextServer{truncate: truncations["middle"], contextTokens: 5000}
+			server.paddingStatus.Store(http.StatusTooManyRequests)
+			source := openModel(t, addSetting(`"context_tokens": 80000`+limit), server.serveRequest)
+			call := model.Call{Claim: buildClaim(strings.Repeat("van ", 5500)), Policy: checker.GetDefaultPolicy(), Expiry: 2 * serverLatency}
+			_, _ = source.Ask(t.Context(), call)
+			synctest.Wait()
+			server.paddingStatus.Store(0)
+			_, _ = source.Ask(t.Context(), call)
+			time.Sleep(time.Second)
+			_, err := source.Ask(t.Context(), call)
+			require.ErrorIs(t, err, model.ErrPromptTruncated, limit)
+		})
+	}
+}
+
 func TestPromptThatHasVotedBeforeItsSlowPaddedPromptIsNoBaseline(t *testing.T) {
 	captureStandardLog(t)
 	var firstError error

@@ -70,7 +70,6 @@ func (r *reloadable) Ask(ctx context.Context, call Call) (Reply, error) {
 
 // waitUntilFit takes the endpoint, the start and the Expiry of the call that has had exchange.
 func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTime time.Time, expiry time.Duration, exchange exchangeSize) error {
-	maxDuration := computeMaxCallDuration(expiry, asked.config.GetRequestTimeout())
 	for {
 		// The key of asked may have been replaced.
 		current := r.getEndpoint()
@@ -79,9 +78,9 @@ func (r *reloadable) waitUntilFit(ctx context.Context, asked *endpoint, startTim
 		}
 		size, isFinal, err := asked.measurement.checkFit(exchange)
 		if err == nil {
-			query := fitQuery{
-				exchange: exchange, size: size, startTime: startTime,
-				isRecentlyMeasured: asked.measurement.isRecentlyMeasured(), mayWait: asked == current && time.Since(startTime) < maxDuration,
+			query := fitQuery{exchange: exchange, size: size, startTime: startTime, isRecentlyMeasured: asked.measurement.isRecentlyMeasured()}
+			if asked == current {
+				query.maxDuration = computeMaxCallDuration(expiry, &asked.config.CallSettings)
 			}
 			if isFinal, err = asked.measurement.recheck.checkFit(asked, query); isFinal {
 				return err

@@ -24,12 +24,6 @@ func (q *Queue) AddLostSubjects(subjects []claim.Digest) {
 	}
 }
 
-func (q *Queue) confirmLoss(subject claim.Digest) {
-	if ballot := q.tasks[subject]; ballot != nil {
-		ballot.loss.isConfirmed, q.losses.suspects[ballot] = true, struct{}{}
-	}
-}
-
 // ListLostSubjects returns the owed and the released ballots with a suspected or confirmed loss, in no order.
 // It adds the overdue calls, because a restart would select against those slow samples, and during a drain all open calls.
 func (q *Queue) ListLostSubjects(now time.Duration) []claim.Digest {
@@ -99,6 +93,8 @@ func (v *Voter) listUnorderedBallots() (subjects, openSubjects []claim.Digest, u
 	subjects = v.queue.ListLostSubjects(now)
 	for _, pending := range slices.Concat(v.votes, v.lateVotes, v.deferredVotes) {
 		switch {
+		case pending.awaitsRivalCheck:
+			openSubjects = append(openSubjects, pending.subject)
 		case pending.unsaved == nil:
 			subjects = append(subjects, pending.subject)
 		case v.queue.isDraining || pending.unsaved.vote.Verdict == uint32(claim.NoVerdict) || now-pending.replyTime > maxUnsavedVoteAge:

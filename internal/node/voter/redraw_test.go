@@ -32,10 +32,29 @@ func TestRedrawWaitsForACurrentLedger(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			f := newFixture(t, validReply)
 			f.hasForeignRival, f.outageError, f.outageEndTime = hasForeignRival, sampleFaults["cut"].err, time.Now().Add(time.Minute)
-			f.catchUpTime = f.outageEndTime.Add(time.Minute)
+			f.catchUpTime = f.outageEndTime.Add(time.Hour)
 			f.startBallot(f.attempt)
+			time.Sleep(2 * time.Minute)
+			callCount := f.callCount.Load()
 			require.Equal(t, expectedReason, (<-f.votes).AbstentionReason)
 			require.WithinRange(t, time.Now(), f.catchUpTime, f.catchUpTime.Add(2*time.Second))
+			require.Equal(t, callCount, f.callCount.Load(), "the wait is no timeout of the call")
+		})
+	}
+}
+
+func TestRedrawThatWaitsIsCheckedAfterARestart(t *testing.T) {
+	for hasForeignRival, expectedReason := range map[bool]string{true: ReasonSampleLost, false: ""} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, validReply)
+			f.hasForeignRival, f.outageError, f.outageEndTime = hasForeignRival, sampleFaults["cut"].err, time.Now().Add(time.Minute)
+			f.catchUpTime = f.outageEndTime.Add(time.Hour)
+			f.startBallot(f.attempt)
+			time.Sleep(2 * time.Minute)
+			f.voter.Drain(t.Context())
+			f.voter.Close()
+			require.Empty(t, f.votes)
+			require.Equal(t, expectedReason, f.restartVoter(t, validReply).AbstentionReason)
 		})
 	}
 }

@@ -12,6 +12,10 @@ import (
 
 var errSampleLost = errors.New("an earlier call may have lost the model's first answer")
 
+func (e *Evaluation) withdrawApproval() {
+	e.Form, e.AbstentionReason, e.Cause = claim.Form{}, ReasonSampleLost, errSampleLost
+}
+
 // FinishCall takes the result of a call, and reports whether that is the ballot. It first makes result an
 // abstention if that approves a claim whose earlier sample is lost.
 func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (isBallot bool) {
@@ -36,7 +40,7 @@ func (q *Queue) FinishCall(now time.Duration, id CallID, result *Evaluation) (is
 		return false
 	}
 	if q.losses.hasLostSample(finished) && result.Form.Verdict == claim.Approve {
-		result.Form, result.AbstentionReason, result.Cause = claim.Form{}, ReasonSampleLost, errSampleLost
+		result.withdrawApproval()
 		// A ballot has no failure of its own after a release or a restart.
 		if failure := finished.retries.lastFailure; failure != nil {
 			result.Cause = fmt.Errorf("%w: %w", errSampleLost, failure)
