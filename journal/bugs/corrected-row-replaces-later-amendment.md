@@ -11,13 +11,13 @@
 - Before it submits a regular file, `submit` reads each history with several amendments in it, and fails a new row that precedes a decided one. It waits for undecided attempts first, which a second tester found missing. That also covers a forgotten row, and a typing error that gives another valid ID.
 - A third tester let the spreadsheet spoil the later row, which the look-ahead skipped. A decided amendment that no valid row lists now counts as the last invalid row that may be of its history.
 - A fourth tester deleted that row's ID cell, or cut the file inside the ID, and another text passed for the ID. A row that is cut off or shifted may now be of any history, unless it names an amendment (`TestLaterRowThatHasLostItsIDMayBeADecidedAmendment`). So may a footer with fewer cells than the header.
-- From a pipe, it holds an amendment until the pipe has ended, 2 s have passed or 128 MiB are read, and applies the same check to those rows.
-- It cannot see a row beyond that, nor check with a token without `read`. It then reports an inversion from the results' sequences, and exits with 1.
+- The same check covers a pipe that ends within 2 s and 128 MiB of its first amendment. A first version checked every 2 s of an open pipe. A tester showed that it missed rows across two such periods, and that its waits for pending histories delayed other rows by up to 52 s.
+- It cannot check a longer pipe, nor with a token without `read`. It then reports an inversion from the results' sequences, and exits with 1.
 
 **Limit.** In that last case the wrong amount is owed until a person acts. At the corrected row, a pipe that lists the later amendment next has the same bytes as one that omits it, which is valid input.
 Only reading to the end can tell, and an endless pipe has none. A refusal would have to meet every further amendment that a long-lived pipe sends, and every amendment of a token that may only submit.
 `TestAmendmentFromAPipeIsNotAdmittedAfterARowThatArrivesMuchLater` is expected to fail.
 
-**Cost.** A claim row without a readable ID fails the earlier amendments of each history that another file has amended, until it is corrected. A footer does not. One more pass over the file, and two reads for each history with several amendments. An amendment from a pipe that stays open waits up to 2 s, as do the rows behind it.
+**Cost.** A claim row without a readable ID fails the earlier amendments of each history that another file has amended, until it is corrected. A footer does not. One more pass over the file, and two reads for each history with several amendments. A pipe that stays open is held once for 2 s.
 
-**Tests.** `TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow`, `TestRowWithAnUnreadableIDStopsAllLaterAmendments`, `TestAmendmentIsNotAdmittedAfterALaterRow`, `TestAmendmentIsNotAdmittedAfterALaterRowThatHasBecomeInvalid` and `TestAmendmentsThatWereDecidedInAnotherOrderAreReported`.
+**Tests.** `TestOpenPipeIsHeldOnceAndAwaitsNoHistory`, `TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow`, `TestRowWithAnUnreadableIDStopsAllLaterAmendments`, `TestAmendmentIsNotAdmittedAfterALaterRow`, `TestAmendmentIsNotAdmittedAfterALaterRowThatHasBecomeInvalid` and `TestAmendmentsThatWereDecidedInAnotherOrderAreReported`.

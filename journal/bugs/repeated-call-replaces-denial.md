@@ -34,12 +34,15 @@ The last two rows differ by chance in the first column, so the kept rule can sti
 | A partition | The node searched a stale ledger. | The approval waits until the node orders again and has the records that a quorum reports. |
 | An error with code 429 | It never counted as a loss, even beside a part of the reply. | That part makes it a cut. One that takes as long as the fastest answer, and at least 1 s, counts as a crash does. |
 
+At first the approval waited inside its call, whose timeout then made it an abstention: a partition of 50 s with `max_concurrency` held 10 of 10 undisputed claims. It now waits after the call, and all 10 are paid.
 A tester suspected, and a virtual clock confirmed, that the HTTP client sent the request again after a late `307` or `308`. One that takes 1 s or more is now a failed call.
 The developer added the calls that are in flight at the onset of a hang: a timeout counts as a crash does if the endpoint gave any answer after that call's start. Only a virtual clock has run this.
 
 **What remains.** The other family's dissent is not counted yet when the repetition ends, or all dissenters lose their answers, or the lost call started after the endpoint's last answer and timed out in a hang that also met the fixed claim.
 An idle node's only call is such a one. After a restart, a repeated call yields to a dissent, but no longer to an abstention.
 To count those timeouts would send a tenth of the claims of a provider's outage to a person, although such a request has rarely reached a model.
+
+A later run of 4 minutes, on two overloaded cores with a p99 of 43 s, paid 4 of 528 disputed claims and queued 14 of 2,112 undisputed ones. In each of the four, every dissenter had lost its answer. No earlier build ran under that load.
 
 **Cost.** See the design entry. A crash, a pause, an outage or a slow `429` now also sends those of its calls in flight to a person on which another family dissents, which is about a tenth by the recorded answers. A waiver releases them in bulk.
 A busy node appends to `open-calls.log` four times a second.

@@ -125,7 +125,7 @@ func newOvertakenError(laterID string) error {
 	return fmt.Errorf("%s is already decided, and a later row has that ID or is invalid, so this amendment might replace it; correct the invalid rows, remove this one, or submit it alone if it is the newer one", laterID)
 }
 
-// orderCheck reports an inversion that FindOvertakenAmendments could not prevent, because a pipe has delayed the later row or the token cannot read.
+// orderCheck reports an inversion that FindOvertakenAmendments could not prevent, because a pipe stays open or the token cannot read.
 type orderCheck struct {
 	isChecked map[string]bool
 	// newest maps an original ID to the decision with the highest sequence among the history's amendments so far.

@@ -2,12 +2,12 @@ package batch
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/lorvane/quorate/claim"
@@ -131,7 +131,7 @@ func TestAmendmentsThatWereDecidedInAnotherOrderAreReported(t *testing.T) {
 	})
 }
 
-// submitCorrectedPipe submits a pipe that lists A~1, and after pause A~2, which an earlier run has decided. The pipe ends only after its rows are reported.
+// submitCorrectedPipe submits a pipe that lists A~1, and after pause A~2, which an earlier run has decided.
 func submitCorrectedPipe(t *testing.T, pause time.Duration) (admissions []string) {
 	synctest.Test(t, func(t *testing.T) {
 		gateway := newFakeGateway(injectNothing)
@@ -143,7 +143,7 @@ func submitCorrectedPipe(t *testing.T, pause time.Duration) (admissions []string
 			}
 			return []verify.Result{{Decision: claim.Decision{ClaimID: "A"}}, {Decision: claim.Decision{ClaimID: "A~2"}}}, nil
 		}
-		claimIDs, reported := strings.Fields("A A~1 B A~2 A~3 B~1 B~2"), make(chan string, 7)
+		claimIDs, reportedIDs := strings.Fields("A A~1 B A~2 A~3 B~1 B~2"), []string{}
 		pipe := func(yield func(Row, error) bool) {
 			for _, claimID := range claimIDs {
 				if claimID == "A~2" {
@@ -151,15 +151,13 @@ func submitCorrectedPipe(t *testing.T, pause time.Duration) (admissions []string
 				}
 				readLines(formatJSON(claimID))(yield)
 			}
-			for _, claimID := range claimIDs {
-				assert.Equal(t, claimID, <-reported)
-			}
 		}
 		rows := RefuseOvertakenAmendments(t.Context(), readHistory, pipe, time.Minute)
 		require.NoError(t, Submit(t.Context(), gateway, rows, SubmitOptions{Concurrency: 5, RetryTimeout: time.Minute}, func(outcome Outcome) error {
-			reported <- outcome.ClaimID
+			reportedIDs = append(reportedIDs, outcome.ClaimID)
 			return nil
 		}))
+		require.Equal(t, claimIDs, reportedIDs)
 		admissions = gateway.admissions
 	})
 	return admissions
@@ -169,6 +167,30 @@ func TestAmendmentFromAPipeIsNotAdmittedAfterALaterRow(t *testing.T) {
 	for _, pause := range []time.Duration{0, maxLookAheadDuration / 2} {
 		require.ElementsMatch(t, []string{"A#1", "A~2#1", "B#1", "B~1#1", "B~2#1"}, submitCorrectedPipe(t, pause))
 	}
+}
+
+func TestOpenPipeIsHeldOnceAndAwaitsNoHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const interval, rowCount = 300 * time.Millisecond, 50
+		readCount, startTime, rowIndex := 0, time.Now(), 0
+		pipe := func(yield func(Row, error) bool) {
+			for index := range rowCount {
+				readLines(formatJSON(fmt.Sprint("A~", index+1)))(yield)
+				time.Sleep(interval)
+			}
+		}
+		countReads := func(context.Context, string) ([]verify.Result, error) {
+			readCount++
+			return nil, client.ErrNotFound
+		}
+		for row, err := range RefuseOvertakenAmendments(t.Context(), countReads, pipe, time.Minute) {
+			require.NoError(t, err)
+			require.NoError(t, row.Err)
+			require.Equal(t, max(maxLookAheadDuration, time.Duration(rowIndex)*interval), time.Since(startTime))
+			rowIndex++
+		}
+		require.Equal(t, []int{rowCount, 0}, []int{rowIndex, readCount})
+	})
 }
 
 func TestAmendmentFromAPipeIsNotAdmittedAfterARowThatArrivesMuchLater(t *testing.T) {

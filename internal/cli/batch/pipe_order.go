@@ -22,8 +22,8 @@ type rowResult struct {
 	err error
 }
 
-// RefuseOvertakenAmendments is FindOvertakenAmendments for rows that can be read only once. It holds each amendment until it has
-// read ahead, and fails one that a row of that look-ahead has overtaken.
+// RefuseOvertakenAmendments is FindOvertakenAmendments for rows that can be read only once. It reads ahead once, from the first amendment,
+// and checks those rows only if they end the input. The histories of an open pipe stay pending, and a wait for them would stall it.
 func RefuseOvertakenAmendments(ctx context.Context, readHistory HistoryReader, rows iter.Seq2[Row, error], retryTimeout time.Duration) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
@@ -31,10 +31,14 @@ func RefuseOvertakenAmendments(ctx context.Context, readHistory HistoryReader, r
 		results := make(chan rowResult)
 		// Nothing waits for this goroutine, because a read of standard input cannot be interrupted.
 		go sendRows(ctx, rows, results)
+		hasReadAhead := false
 		for first := range results {
-			held := []rowResult{first}
-			if claim.GetOriginalID(first.row.ClaimID) != first.row.ClaimID {
-				held = appendLookAhead(held, results)
+			held, hasEnded := []rowResult{first}, false
+			if !hasReadAhead && claim.GetOriginalID(first.row.ClaimID) != first.row.ClaimID {
+				hasReadAhead = true
+				held, hasEnded = appendLookAhead(held, results)
+			}
+			if hasEnded {
 				if err := markOvertakenRows(ctx, readHistory, held, retryTimeout); err != nil {
 					yield(Row{}, fmt.Errorf("read the histories that have several amendments in the input: %w", err))
 					return
@@ -60,22 +64,22 @@ func sendRows(ctx context.Context, rows iter.Seq2[Row, error], results chan<- ro
 	}
 }
 
-func appendLookAhead(held []rowResult, results <-chan rowResult) []rowResult {
+func appendLookAhead(held []rowResult, results <-chan rowResult) (_ []rowResult, hasEnded bool) {
 	timeout := time.After(maxLookAheadDuration)
 	for byteCount := 0; byteCount < maxLookAheadBytes; byteCount += rowOverheadBytes {
 		select {
 		case next, isOpen := <-results:
 			if !isOpen {
-				return held
+				return held, true
 			}
 			if held = append(held, next); next.row.Claim != nil {
 				byteCount += len(next.row.Claim.Narrative)
 			}
 		case <-timeout:
-			return held
+			return held, false
 		}
 	}
-	return held
+	return held, false
 }
 
 func markOvertakenRows(ctx context.Context, readHistory HistoryReader, held []rowResult, retryTimeout time.Duration) error {
