@@ -1,15 +1,20 @@
 # Second readings of changed tests
 
-A reader who wrote none of the changes continued [the first reading](version-6-test-changes.md). No change hides a defect.
+A reader who wrote none of the changes continued [the first reading](version-6-test-changes.md). No change hides a defect of version 6.
 
-## The simulation's payment check (`69956dd9`)
+## The simulation's payment check
 
-The reader ran both seeds with the earlier check, and compared the records with the signed votes and `docs/reference`.
+The reader ran the first two seeds with the check before `69956dd9`, and compared the records with the signed votes and `docs/reference`.
 
 - **710092: the payment is right.** All three honest replicas of four approve in both attempts, and no ballot is missing or abstains. One liar denies twice, under two families, and a contest needs two replicas.
   The check took its second denial for missing. A rival is judged at least as strictly as a missing ballot, except beside that replica's own rival in another family.
 - **710313: no payment was in question.** An abort lists a replaced key's successor as missing, and the ledger ends the old key's exclusion before the commit's decisions. The check is stricter, because that exclusion now waives nothing.
-- The check of version 5 now counts a liar's denial in an abort, and the liveness check has lost an exception. Both are stricter.
+- The check of version 5 now counts a liar's denial in an abort, and the liveness check has lost an exception. Both are stricter. Six payment mutants ran afterwards, and all were caught.
+
+The [later changes](bugs/payment-check-misjudges-records.md) were read, but their seeds were not replayed:
+
+- 809122 and 809440 change only which holds are justified, and no test of a release. 812230 and 815260 make a release stricter.
+- **816000 is less strict, for version 5 only.** The payment rests on a waiver that is in force, but the record does not name it, as the guarantee demands. That is [a defect of version 5](bugs/record-omits-waiver-of-removed-replica.md), whose records cannot change. `TestRetryNamesTheWaiverOfARemovedReplica` covers version 6.
 
 ## Tests of `61b2c117` that are gone
 
@@ -42,6 +47,18 @@ The exception in `clustersim`'s liveness check tolerated [a defect](bugs/activat
 | The eviction tests' expiry, from 2 s to 8 s | As strict. It is a parameter of the fixture, and no assertion changed. |
 | The mutant `unusable-reply-shows-health` | It plants the same defect, and is caught. |
 | The alert cases | Stricter: three alerts must fire earlier, and have more healthy cases. |
-| `TestTruncatedPromptOfANewLengthIsNoBaseline`, `TestAmendmentFromAPipe…` | Stricter. The rest of each bug is an expected failure. |
+| `TestTruncatedPromptOfANewLengthIsNoBaseline`, `TestRedrawWaitsForACurrentLedger` | Stricter. |
+| `TestAmendmentFromAPipe…` | Stricter than the expected failure of the release. Its first version also covered a pipe that stays open; that part of the fix was undone, and is a known issue. |
 | `TestFirstPromptsOfGrowingLength…`, `TestSlightTruncationAtAUsualContextSize…` | They allow the first padded prompt, which a fix needs, and bound its delay or count. |
 | `TestByzantineLagKeepsTheWaitBounded`, the JSON check of `conformance` | As strict. |
+
+## Adapted reproductions and the recorded-history checker
+
+These were read, not run. [The list](reproductions.md) has each adaptation. The rebased patches plant the same faults, and the copies not named here keep or tighten their verdict.
+
+- `models-7` is less strict: it drops the bound of five calls for a claim that always gets `429`. `TestClaimThatAlwaysFailsDelaysNoOther` bounds the repeated calls.
+- `K45` waits 30 s instead of 10 s. The release already documented a check every 25 s.
+- `faulty-1` proves nothing, because neither its eviction nor its trigger occurs.
+- `K16` ends while the nodes are halted, so it no longer shows the acceptance to a serving cluster.
+- `models-1 refused_filler` and `endpoints-20` to `-22` add a setting or prefix that the product now demands. `stream-error-field` requires a denial where it required an approval.
+- The checker of recorded histories rejected every abstention without a reply. It now demands a recorded cause for each abstention, and has ten planted violations for that. This is as strict as version 6 allows.
