@@ -219,13 +219,21 @@ func TestADamagedPolicyIsRepairedByItself(t *testing.T) {
 	selection.SkipUnlessSelected(t)
 	c := startDirectoryCluster(t, 1, 4)
 	c.archiveClaims()
+	stop := startArchiver(t, c.Cluster)
+	require.Eventually(t, func() bool { return countArchivedVotes(t, c.Cluster, c.buckets[0]) == len(c.Nodes)*claimCount }, time.Minute, 100*time.Millisecond)
+	stop()
 	before := c.openPack(0)
 	policyKey := archive.GetPolicyKey(0, before.Policies[0])
 	require.NoError(t, c.buckets[0].Delete(t.Context(), policyKey))
 	c.runArchiver(shardlessSource{c.NewClient()}, allIntact)
 	replaceObject(t, c.buckets[0], policyKey, func([]byte) []byte { return []byte("{}") })
 	c.runArchiver(shardlessSource{c.NewClient()}, allIntact)
-	require.Equal(t, before.Index, c.openPack(0).Index)
+	after := c.openPack(0)
+	// The finalization of a commit that has awaited a ballot may be archived after that ballot.
+	maps.DeleteFunc(after.Slots, func(index uint64, slot *archive.Slot) bool {
+		return before.Slots[index] == nil && len(slot.Extents) == 0
+	})
+	require.Equal(t, before.Index, after.Index)
 }
 
 func TestRationalesThatTheNodesRegainAreArchived(t *testing.T) {
