@@ -9,3 +9,5 @@
 | After `set-family`, a contest of two families read as one family's. | The columns had the families of the current status. | They take those of the timeline, once that has loaded. |
 
 **Tests.** `TestLateDenialsOfAnAbortInBrowser` and `TestAnswersKeepTheFamiliesOfTheirDecisionInBrowser`.
+
+**A regression of the fix.** A tester found that one timely denial made six late approvals the dissenters. The majority of all votes now comes first.

@@ -45,16 +45,25 @@ func TestLateDenialsOfAnAbortInBrowser(t *testing.T) {
 	s.submitForm("#search", "SPLIT")
 	s.waitForTexts("#hold dd:last-child", "SPLIT, attempt 1: Ballots that arrived after this abort count too. Read them before you decide.")
 
-	s.editResponses("/v1/claims/SPLIT/audit", func(bundle map[string]any) {
-		var votes []any
-		for replica, verdict := range []string{"approve", "deny", "approve", "deny"} {
-			votes = append(votes, map[string]any{"replica": replica, "late": replica > 0, "answer": map[string]any{"verdict": verdict, "payout_cents": 0, "reason_codes": []string{"CODE"}}})
-		}
-		bundle["votes"] = votes
-	})
+	setVerdicts := func(verdicts ...string) {
+		s.editResponses("/v1/claims/SPLIT/audit", func(bundle map[string]any) {
+			var votes []any
+			for replica, verdict := range verdicts {
+				votes = append(votes, map[string]any{"replica": replica, "late": replica > 0, "answer": map[string]any{"verdict": verdict, "payout_cents": 0, "reason_codes": []string{"CODE"}}})
+			}
+			bundle["votes"] = votes
+		})
+	}
+	setVerdicts("approve", "deny", "approve", "deny")
 	s.clickElement("#hold dd:last-child a")
 	s.waitForTexts("#answers td .badge", "Voter", "Dissenter", "Late", "Dissenter")
 	require.Equal(t, []string{"Dissenter Replicas 1, 3: Deny (CODE)"}, s.readTexts("#differences li"))
+
+	setVerdicts("deny", "approve", "approve", "approve")
+	s.submitForm("#search", "SPLIT")
+	s.waitForTexts("#hold dd:last-child", "SPLIT, attempt 1: Ballots that arrived after this abort count too. Read them before you decide.")
+	s.clickElement("#hold dd:last-child a")
+	s.waitForTexts("#answers td .badge", "Minority", "Late", "Late", "Late")
 	require.Empty(t, s.listErrors())
 }
 

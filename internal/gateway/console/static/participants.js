@@ -18,14 +18,13 @@ const findLargestAgreement = (votes, tolerance) => votes
 
 /**
  * An abort has no supporters, and those of an approving verdict commit agree on no amount. Their roles
- * therefore depend on the answer that most of them share, if there is one. A late answer that differs from it is a dissenter.
+ * therefore depend on the answer that most of all votes share, or else most of the timely ones. A late answer that differs from it is a dissenter.
  * @type {(participants: Participant[], policy: Policy) => Participant[]}
  */
 const markMinority = (participants, { tolerance }) => {
   const votes = participants.flatMap(({ vote, role }) => vote && (role === "supporter" || role === "voter") ? [vote] : []);
   const lateVotes = participants.flatMap(({ vote, role }) => vote && role === "late" ? [vote] : []);
-  const agreeing = findLargestAgreement(votes, tolerance);
-  const majority = [votes, [...votes, ...lateVotes]].flatMap((counted) => {
+  const majority = [[...votes, ...lateVotes], votes].flatMap((counted) => {
     const group = findLargestAgreement(counted, tolerance);
     return 2 * group.length > counted.length ? [group] : [];
   }).at(0);
@@ -34,8 +33,8 @@ const markMinority = (participants, { tolerance }) => {
       return findLargestAgreement([...majority, participant.vote], tolerance).length > majority.length ? participant : { ...participant, role: "dissenter" };
     }
     if (!participant.vote || !votes.includes(participant.vote)) return participant;
-    if (2 * agreeing.length <= votes.length) return { ...participant, role: "voter" };
-    return agreeing.includes(participant.vote) ? participant : { ...participant, role: "minority" };
+    if (!majority) return { ...participant, role: "voter" };
+    return majority.includes(participant.vote) ? participant : { ...participant, role: "minority" };
   });
 };
 
