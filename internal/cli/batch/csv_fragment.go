@@ -24,7 +24,8 @@ func (r *csvReader) readWholeRow() (Row, error) {
 	}
 	if err != nil || row.Err != nil {
 		isCutOff := len(r.lastCells) < len(r.columns)
-		row.isFooter, row.mayLackID = r.isFragment && !isCutOff, isCutOff || r.countAlignedCells(r.lastCells) < minAlignedCells
+		isConverted := !row.hasTextID && findConvertibleKind(row.ClaimID) != ""
+		row.isFooter, row.mayLackID = r.isFragment && !isCutOff, isCutOff || isConverted || r.countAlignedCells(r.lastCells) < minAlignedCells
 		return row, err
 	}
 	const advice = "line, which is not a claim; put that line inside the cell's quotes, or correct or remove it"

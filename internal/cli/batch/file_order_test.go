@@ -73,6 +73,8 @@ func TestAmendmentIsNotAdmittedAfterALaterRowThatHasBecomeInvalid(t *testing.T) 
 		{[]string{formatJSON("A~1"), `{"claim_id":"#NAME?"}`}, overtaken},
 		{[]string{formatJSON("A~1"), `{"cl`}, overtaken},
 		{[]string{formatJSON("A~1"), `{"claim_id":"B`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"B A~2"}`}, overtaken},
+		{[]string{formatJSON("A~1"), `{"claim_id":"B{"claim_id":"C"}`}, overtaken},
 		{[]string{formatJSON("A~1"), `{"claim_id":"B"}`}, map[string]string{}},
 		{[]string{formatJSON("A~1"), `{"claim_id":"B~2"}`}, map[string]string{}},
 		{[]string{`{"claim_id":"#NAME?"}`, formatJSON("A~1")}, map[string]string{}},
@@ -103,6 +105,7 @@ func TestLaterRowThatHasLostItsIDMayBeADecidedAmendment(t *testing.T) {
 	shiftedRow := strings.TrimPrefix(formatCSVRow(""), ",")
 	for lastLine, expectedCount := range map[string]int{
 		"CLM-1":                               1,
+		formatCSVRow("null"):                  1,
 		"CLM-1\n":                             1,
 		shiftedRow:                            1,
 		strings.TrimSpace(shiftedRow) + ",\n": 1,

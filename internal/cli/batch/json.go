@@ -17,8 +17,8 @@ import (
 // Duplicate keys and invalid UTF-8 are left to claim.Parse, which makes them row errors.
 var framingOptions = []jsontext.Options{jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)}
 
-// claimIDPattern extracts the claim ID from a row that is not valid JSON.
-var claimIDPattern = regexp.MustCompile(`(?i)"claim_id"\s*:\s*"\s*([\w.~-]{1,192})`)
+// claimIDPattern extracts the claim ID from a row that is not valid JSON. Its second group matches only after a whole ID.
+var claimIDPattern = regexp.MustCompile(`(?i)"claim_id"\s*:\s*"\s*([\w.~-]{1,192})(\s*"\s*(?:[,}]|$))?`)
 
 // newObjectReader reads JSON Lines if the first object has a line of its own,
 // and otherwise a sequence of multi-line objects.
@@ -99,7 +99,7 @@ func parseJSONRow(location string, data []byte) Row {
 	for _, match := range claimIDPattern.FindAllSubmatch(data, -1) {
 		row.possibleIDs = append(row.possibleIDs, string(match[1]))
 		row.ClaimID = row.possibleIDs[0]
-		row.mayLackID = bytes.HasSuffix(bytes.TrimSpace(data), match[0])
+		row.mayLackID = row.mayLackID || len(match[2]) == 0
 	}
 	return row
 }

@@ -57,7 +57,7 @@ type Row struct {
 	hasTextID bool
 	// isFooter is set if an invalid CSV row has a cell for each heading, but lacks the dates and amounts of a claim.
 	isFooter bool
-	// mayLackID is set if an invalid row is cut off or shifted, so that possibleIDs may hold only other texts.
+	// mayLackID is set if an invalid row is cut off or shifted, or its ID is refused, so that possibleIDs may hold only other texts.
 	mayLackID bool
 }
 
