@@ -50,6 +50,9 @@ The nine cases with a faulty replica ran at `aa35ed44`, with three patches rebas
 | `faulty-3`, `-5` | They pass, but without their trigger, because the archiver reads each batch from a random node. Copies that continue until it has read 8 forged votes and a padded bundle pass at `33c3c0f1`. |
 | `faulty-1` | With a rebased patch, it waits for an eviction that its silent author [stops, which is an open bug](bugs/silent-holder-stops-eviction.md). Without that wait, the slot kept its one extent for 120 s, but the archiver never requested the vote again, so the trigger did not occur. In `faulty-4` it received 7 attached texts and stored none. |
 
+All nine `limits` cases pass unchanged at `33c3c0f1`, beside another cluster on the same cores. The nodes peaked at 1,773 MiB in `limits-4` and 1,788 MiB in `limits-7`, of 2,048.
+The console's finds have no scripts.
+
 ## Upgrades to rules version 5
 
 `scripts/check-release-upgrade.sh` ran each path once to `97d016e3`, with the releases' own binaries and a mock endpoint. Each run activates rules version 5 under load and adds an archive.
