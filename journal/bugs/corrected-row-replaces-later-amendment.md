@@ -10,7 +10,7 @@
 - An invalid row that names no history stops all later amendments.
 - Before it submits a regular file, `submit` reads each history with several amendments in it, and fails a new row that precedes a decided one. It waits for undecided attempts first, which a second tester found missing. That also covers a forgotten row, and a typing error that gives another valid ID.
 - A third tester let the spreadsheet spoil the later row, which the look-ahead skipped. A decided amendment that no valid row lists now counts as the last invalid row that may be of its history.
-- A fourth tester deleted that row's ID cell, or cut the file inside the ID, and another text passed for the ID. A row that is cut off or shifted may now be of any history, unless it names an amendment (`TestLaterRowThatHasLostItsIDMayBeADecidedAmendment`). So may a footer with fewer cells than the header, and, after a fifth tester, a row whose ID is refused or has no closing quote in JSON. If damage gives the later row another valid ID, the file is one that omits it, and no check can tell.
+- A fourth tester deleted that row's ID cell, or cut the file inside the ID, and another text passed for the ID. A row that is cut off or shifted may now be of any history, unless it names an amendment (`TestLaterRowThatHasLostItsIDMayBeADecidedAmendment`). So may a footer that could be the start of a row, such as `Total`, and, after a fifth tester, a row whose ID is refused or has no closing quote in JSON. If damage gives the later row another valid ID, the file is one that omits it, and no check can tell.
 - The same check covers a pipe that ends within 2 s and 128 MiB of its first amendment. A first version checked every 2 s of an open pipe. A tester showed that it missed rows across two such periods, and that its waits for pending histories delayed other rows by up to 52 s.
 - It cannot check a longer pipe, nor with a token without `read`. It then reports an inversion from the results' sequences, and exits with 1.
 

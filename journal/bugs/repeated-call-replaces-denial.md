@@ -45,6 +45,7 @@ To count those timeouts would send a tenth of the claims of a provider's outage 
 A later run of 4 minutes, on two overloaded cores with a p99 of 43 s, paid 4 of 528 disputed claims and queued 14 of 2,112 undisputed ones. In each of the four, every dissenter had lost its answer. No earlier build ran under that load.
 
 **Cost.** See the design entry. A crash, a pause, an outage or a slow `429` now also sends those of its calls in flight to a person on which another family dissents, which is about a tenth by the recorded answers. A waiver releases them in bulk.
+If every provider rejects 10% of its calls with `429` after 1.2 s, 38 of 76 claims with one dissenting replica go to a person, and none did before. Unanimous claims are paid.
 A busy node appends to `open-calls.log` four times a second.
 
 **Test.** `redraw_test.go` in `internal/node/voter`, `TestPartitionedReplicaHasNoCurrentLedgerUntilItHasCaughtUp`, `TestErrorBesideAPartOfTheReplyReportsThatPart`, `TestClientFollowsNoLateRedirectThatRepeatsTheRequest`, `TestCrashReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestOutageReplacesNoAnswerThatCouldJoinAnotherFamilysDissent`, `TestForeignRivalIsFoundInTheTallyAndInTheRecord`, `TestFailureThatSelectsDenialsYieldsNoApproval`, `TestNearbyFaultThatCannotHaveCausedALossDoesNotExcuseIt`, `TestDrainVotesOnTheOpenCallsAndStartsNoOther`, `TestDefaultTimeoutOutlastsTheExpiry`, `TestReplyThatReplacesALostSampleMayOnlyDeny`, `TestSurplusBallotKeepsItsCallAndItsLostSample`; the mutant `approval-replaces-lost-sample`.

@@ -8,6 +8,7 @@
 
 **Fix.** An archiver that resumes from that cursor looks each tile up, and uploads the missing ones. It keeps that progress in memory, so a failure repeats at most 8,192 records.
 
-**Cost.** Two lookups for every 256 records of the resumed part. A tile that is deleted after its lookup still awaits the scrub.
+**Cost.** Two lookups for every 256 records of the resumed part. A tile that is deleted after its lookup still awaits the scrub, as one that is deleted after the checkpoint does.
+A second tester showed that while checkpoint writes failed, and the scrub took up to 2 s. No lookup can exclude a later deletion, and a new pass after each failure would keep a long backlog from ending on a bucket that fails now and then.
 
 **Test.** `TestABacklogOfRecordsUploadsAgainTheDeletedTilesThatItsCursorCovers`.

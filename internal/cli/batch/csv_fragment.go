@@ -25,7 +25,10 @@ func (r *csvReader) readWholeRow() (Row, error) {
 	if err != nil || row.Err != nil {
 		isCutOff := len(r.lastCells) < len(r.columns)
 		isConverted := !row.hasTextID && findConvertibleKind(row.ClaimID) != ""
-		row.isFooter, row.mayLackID = r.isFragment && !isCutOff, isCutOff || isConverted || r.countAlignedCells(r.lastCells) < minAlignedCells
+		// Every prefix of an ID is valid, so a cut row has no invalid one.
+		hasInvalidID := row.ClaimID == "" && r.findColumn("claim_id") < len(r.lastCells)
+		row.isFooter = r.isFragment && (!isCutOff || hasInvalidID)
+		row.mayLackID = isCutOff || isConverted || r.countAlignedCells(r.lastCells) < minAlignedCells
 		return row, err
 	}
 	const advice = "line, which is not a claim; put that line inside the cell's quotes, or correct or remove it"

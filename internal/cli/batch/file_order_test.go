@@ -90,7 +90,7 @@ func TestFooterIsNoLaterAmendment(t *testing.T) {
 	readHistory := func(context.Context, string) ([]verify.Result, error) {
 		return []verify.Result{{Decision: claim.Decision{ClaimID: "CLM-A~1"}}}, nil
 	}
-	for lastLine, expectedCount := range map[string]int{",,965000,,,,,,\n": 0, formatCSVRow(""): 1} {
+	for lastLine, expectedCount := range map[string]int{",,965000,,,,,,\n": 0, "(2 rows)\n": 0, "Total: 2 claims": 0, formatCSVRow(""): 1} {
 		rows := ReadRows(strings.NewReader(csvHeader+formatCSVRow("CLM-A~2")+formatCSVRow("CLM-B")+lastLine), ReadOptions{})
 		overtaken, err := FindOvertakenAmendments(t.Context(), readHistory, rows, time.Minute)
 		require.NoError(t, err)

@@ -55,7 +55,7 @@ type Row struct {
 	aliases, lossyAliases []string
 	// hasTextID is set if the CSV cell of ClaimID has textIDPrefix.
 	hasTextID bool
-	// isFooter is set if an invalid CSV row has a cell for each heading, but lacks the dates and amounts of a claim.
+	// isFooter is set if an invalid CSV row lacks the dates and amounts of a claim, and is not the start of one.
 	isFooter bool
 	// mayLackID is set if an invalid row is cut off or shifted, or its ID is refused, so that possibleIDs may hold only other texts.
 	mayLackID bool
