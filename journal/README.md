@@ -564,6 +564,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A network outage that also cut off the models aborted every claim in flight](bugs/partition-aborts-claims-in-flight.md)
 - [A past outage canceled healthy denials](bugs/past-outage-cancels-denials.md)
 - [A paused node downloaded no rationale for three times its pause](bugs/pause-blocks-rationale-downloads.md)
+- [Evicted segments delayed the verified redundancy of a new disk by minutes](bugs/evicted-segments-delay-verification.md)
 - [A paused gateway reordered originals, overturns and batches](bugs/pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bugs/pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)

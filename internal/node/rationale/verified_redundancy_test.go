@@ -3,12 +3,14 @@ package rationale
 import (
 	"errors"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/lorvane/quorate/internal/concurrency/delay"
 	"github.com/lorvane/quorate/internal/node/rationale/clusterview"
 	"github.com/lorvane/quorate/internal/node/rationale/codec"
 	"github.com/lorvane/quorate/internal/node/rationale/repair"
@@ -181,5 +183,66 @@ func TestLostCountFollowsOnlyTheCurrentVotes(t *testing.T) {
 		committee.startReplicas(0)
 		committee.requireShardsAtVerifiedRedundancy(0, committee.voted)
 		require.Empty(t, errorLines)
+	})
+}
+
+func TestLongScanDelaysTheVerificationOfRedundancyByAtMostOnePollInterval(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// Each lost segment takes one fetch, and a pause of the same duration.
+		const lostCount, fetchDuration = 2, time.Second
+		const scanDuration = 2 * lostCount * fetchDuration
+		committee := newTestCommittee(t, 4)
+		for _, replica := range committee.replicas {
+			replica.serverOptions = editResponses(func(response any) {
+				if _, isBatch := response.(*wire.ShardBatch); isBatch {
+					delay.Sleep(t.Context(), fetchDuration)
+				}
+			})
+		}
+		var lost []savedText
+		for number := range uint64(lostCount) {
+			lost = append(lost, savedText{locator: codec.Locator{Segment: number}})
+		}
+		// The end of the scrub starts the second scan at once, so the votes become complete during that one.
+		scanner, backfillEndTime := committee.replicas[3], time.Now().Add(3*scanDuration/2)
+		scanner.listVotedSegments = func(cursor uint64) (repair.VotedSegments, error) {
+			page, err := newVoteLister(lost)(cursor)
+			page.IsComplete = page.IsComplete && time.Now().After(backfillEndTime)
+			return page, err
+		}
+		committee.startReplicas(0, 1, 2, 3)
+		time.Sleep(2*scanDuration + fetchDuration)
+		require.Less(t, scanner.GetHealth().Progress, float32(1), "two scans have lacked votes")
+		time.Sleep(scanDuration + scanner.settings.pollInterval)
+		require.Equal(t, repair.Health{Progress: 1, Redundancy: repair.Redundancy{LostCount: lostCount}}, scanner.GetHealth())
+	})
+}
+
+func TestSegmentThatThePeersHaveEvictedIsNotRequestedInEveryScan(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		committee := newTestCommittee(t, 4)
+		var fetchCount atomic.Int64
+		for _, replica := range committee.replicas {
+			replica.serverOptions = editResponses(func(response any) {
+				if _, isBatch := response.(*wire.ShardBatch); isBatch {
+					fetchCount.Add(1)
+				}
+			})
+		}
+		committee.startReplicas(0, 1, 2)
+		for _, holder := range committee.replicas[:3] {
+			holder.SetLedgerState(clusterview.LedgerState{RetentionHorizon: time.Unix(0, 3)})
+		}
+		committee.voted = []savedText{{locator: codec.Locator{Segment: 1}}}
+		committee.startReplicas(3)
+		require.Zero(t, committee.waitForVerifiedRedundancy(3).Redundancy)
+		pollInterval := committee.replicas[3].settings.pollInterval
+		time.Sleep(pollInterval)
+		firstCount := fetchCount.Load()
+		require.Positive(t, firstCount)
+		time.Sleep(5 * pollInterval)
+		require.Equal(t, firstCount, fetchCount.Load())
 	})
 }

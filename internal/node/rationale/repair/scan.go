@@ -130,7 +130,12 @@ func (s *Repairer) runScans() {
 		}
 		s.coverage.Store(coverage)
 		if !v.hasRebuilt {
-			pause = max(pause, idlePageBackoffFactor*time.Since(start))
+			idlePause := idlePageBackoffFactor * time.Since(start)
+			if coverage == nil {
+				// Verified redundancy awaits the next scan.
+				idlePause = min(idlePause, s.config.PollInterval)
+			}
+			pause = max(pause, idlePause)
 		}
 		v.verification = nil
 		select {
@@ -238,7 +243,7 @@ func (s *scanner) scanBatch(segments []*wire.ShardSummary) (last *codec.SegmentI
 		return nil
 	}
 	droppedCutoff, err := s.store.GetDroppedCutoff()
-	if err != nil {
+	if err != nil || s.removeDropped(missing, collections) != nil {
 		return nil
 	}
 	for index, result := range collections {
@@ -257,6 +262,21 @@ func (s *scanner) scanBatch(segments []*wire.ShardSummary) (last *codec.SegmentI
 		last = new(codec.GetSegmentID(missing[index].segment))
 	}
 	return new(codec.GetSegmentID(segments[len(segments)-1]))
+}
+
+// removeDropped keeps later scans from requesting the segments that an honest peer has deleted and that nobody can rebuild.
+// This node's own cutoff may lag for as long as it cannot read a bucket.
+func (s *scanner) removeDropped(missing []missingShard, collections []retrieval.Collection) error {
+	var dropped []codec.SegmentID
+	for index, result := range collections {
+		if result.IsDropped() && result.IsSettled() && result.MissingCount > 0 {
+			dropped = append(dropped, codec.GetSegmentID(missing[index].segment))
+		}
+	}
+	if len(dropped) == 0 {
+		return nil
+	}
+	return s.store.RemoveMissing(dropped)
 }
 
 // downloadShardSets asks the direct holders. It fetches the shards themselves also for a count, because a faulty
