@@ -35,6 +35,7 @@ The last two rows differ by chance in the first column, so the kept rule can sti
 | An error with code 429 | It never counted as a loss, even beside a part of the reply. | That part makes it a cut. One that takes as long as the fastest answer, and at least 1 s, counts as a crash does. |
 
 At first the approval waited inside its call, whose timeout then made it an abstention: a partition of 50 s with `max_concurrency` held 10 of 10 undisputed claims. It now waits after the call, and all 10 are paid.
+A restart still turned an excused failure into an interruption, which does not yield to an abstention. `open-calls.log` now has a second entry for that cause (`TestRedrawAfterAFailureYieldsToAnAbstentionAfterARestart`).
 A tester suspected, and a virtual clock confirmed, that the HTTP client sent the request again after a late `307` or `308`. One that takes 1 s or more is now a failed call.
 The developer added the calls that are in flight at the onset of a hang: a timeout counts as a crash does if the endpoint gave any answer after that call's start. Only a virtual clock has run this.
 

@@ -69,7 +69,10 @@ A bound of 15 s after the reply let 26 and 29 of those last claims expire. Compa
 A tester then broke the wait. With `max_concurrency` of 8 and padded prompts that hang, waiting replies held the slots, and 38 of 120 whole claims committed. And one `429` left an untested baseline for good, which paid 80 of 80.
 No reply waits now under a declared limit, or once a padded prompt has been late. An untested baseline repeats its padded prompt until there is a result. Those cases now commit 120 of 120, and pay the 22 claims that precede the retry. The table predates this.
 
-**Cost.** About three padded prompts at each start, also under a declared context, and up to twice the latency for the long claims that meet them. The first one counts toward a declared quota: at 30,000 tokens a minute, 2 of the first 6 claims of 16 KB got `429`, and one took 32 s.
+A further tester broke that repair twice. One truncated prompt that no padded prompt had followed hid all later ones of a lower density, and 5 of 5 were paid. Only a prompt that awaits a result now does so (`TestUntestedPromptHidesNoLaterTruncation`).
+And a padded prompt beyond `tokens_per_minute` was repeated for ever, so 3 of 38 claims committed. The first test is now omitted if it needs over a tenth of that quota (`TestFirstPromptSpendsLittleOfATokenQuotaOnPadding`). Such a node takes its first long prompt as the baseline, untested.
+
+**Cost.** About three padded prompts at each start, also under a declared context, and up to twice the latency for the long claims that meet them. They count toward a declared quota.
 
 **Still open.** A prompt votes until one loses more than 3% plus the spread of the recent ones. So do the first prompts until their padded prompt returns, if the model has a declared limit, or if that prompt fails or outlasts the bound; without the bound, about a tenth of the whole claims above expired. A whole prompt that waits by chance can expire if its padded prompt is slow. Its response equals that of a whole prompt with longer tokens, so only the request for each call that was rejected above can tell. The counting proxy is unchanged.
 

@@ -25,6 +25,8 @@ const (
 	minGeneralSampleCount, maxLengthDeviation = 64, 0.05
 	// An endpoint blocks padded prompts if maxBlockedCount of them fail in a row, and it answers a brief prompt after each.
 	maxBlockedCount = 3
+	// Nothing suggests that a first prompt is truncated, so its test may take only one part in baselineQuotaDivisor of tokens_per_minute.
+	baselineQuotaDivisor = 10
 )
 
 // contextRecheck notices a context that has become smaller than the measured or declared one. It sends one padded prompt at a time.
@@ -42,6 +44,8 @@ type contextRecheck struct {
 	baselineWordCount int
 	// demandTime is when a padded prompt was first needed after the last result, or zero.
 	demandTime time.Time
+	// awaitedDensity is the highest density of the prompts that have voted since demandTime without a sample to judge them.
+	awaitedDensity float64
 }
 
 type densitySample struct {
@@ -122,8 +126,10 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 		c.startPadding(e, wordCount)
 		return false, nil
 	case len(c.samples) == 0:
-		c.baselineWordCount = wordCount
-		c.startPadding(e, wordCount)
+		if quota := e.config.TokensPerMinute; quota == 0 || wordCount <= quota/baselineQuotaDivisor {
+			c.baselineWordCount = wordCount
+			c.startPadding(e, wordCount)
+		}
 		c.recordDensity(exchange)
 	default:
 		// The first prompt of each length is usually whole, and a padded prompt for each would strain a small endpoint.
@@ -131,6 +137,9 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 			c.startPadding(e, wordCount)
 		}
 		c.unjudged = append(c.unjudged[max(0, len(c.unjudged)-minGeneralSampleCount+1):], exchange)
+		if !c.demandTime.IsZero() {
+			c.awaitedDensity = max(c.awaitedDensity, exchange.getDensity())
+		}
 	}
 	return true, nil
 }
@@ -180,9 +189,7 @@ func (c *contextRecheck) isDoubtful(exchange exchangeSize) bool {
 	}
 	density := exchange.getDensity()
 	// The samples lag while a padded prompt is slow, so they cannot judge a density that it is still to confirm.
-	isAwaited := func(earlier exchangeSize) bool { return density <= densityMargin*earlier.getDensity() }
-	return density > maxBytesPerToken ||
-		density > densityMargin*c.getMaxDensity() && slices.ContainsFunc(c.samples, isComparable) && !slices.ContainsFunc(c.unjudged, isAwaited)
+	return density > maxBytesPerToken || density > densityMargin*max(c.getMaxDensity(), c.awaitedDensity) && slices.ContainsFunc(c.samples, isComparable)
 }
 
 // recordDensity does not raise the highest value for a prompt within its margin, so the margin does not accumulate.
@@ -236,7 +243,7 @@ func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Du
 		result.reducedSize = ContextSize{TokenCount: keptCount, IsLimit: true}
 		slog.Warn("model server truncates prompts that its measured or declared context should hold", "context_tokens", keptCount)
 	}
-	result.endTime, c.demandTime = time.Now(), time.Time{}
+	result.endTime, c.demandTime, c.awaitedDensity = time.Now(), time.Time{}, 0
 	c.judgePrompts(result)
 	c.last, c.schedule = result, paddingSchedule{timeout: c.schedule.timeout}
 }

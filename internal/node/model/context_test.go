@@ -599,6 +599,30 @@ func TestFailedPaddedPromptDiscardsNoReply(t *testing.T) {
 	}
 }
 
+func TestUntestedPromptHidesNoLaterTruncation(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		server := &contextServer{truncate: truncations["middle"], contextTokens: 6000}
+		source := openModel(t, addSetting(`"context_tokens": 80000, "max_concurrency": 8`), server.serveRequest)
+		for _, wordCount := range slices.Concat([]int{2000, 2000, 2000, 9000}, slices.Repeat([]int{2000}, 70)) {
+			_ = askWithWords(source, wordCount)
+		}
+		require.ErrorIs(t, askWithWords(source, 7500), model.ErrPromptTruncated)
+	})
+}
+
+func TestFirstPromptSpendsLittleOfATokenQuotaOnPadding(t *testing.T) {
+	for quota, expectedPaddingCount := range map[int]int32{30_000: 0, 300_000: 1} {
+		synctest.Test(t, func(t *testing.T) {
+			server := &contextServer{}
+			source := openModel(t, addSetting(fmt.Sprintf(`"context_tokens": 80000, "tokens_per_minute": %d`, quota)), server.serveRequest)
+			require.NoError(t, askWithWords(source, 10_000))
+			time.Sleep(2 * serverLatency)
+			require.Equal(t, expectedPaddingCount, server.paddingCount.Load(), quota)
+		})
+	}
+}
+
 func TestDensityThatAwaitsItsPaddedPromptDoesNotBecomeDoubtful(t *testing.T) {
 	captureStandardLog(t)
 	synctest.Test(t, func(t *testing.T) {

@@ -94,7 +94,7 @@ func (v *Voter) listUnorderedBallots() (subjects, openSubjects []claim.Digest, u
 	for _, pending := range slices.Concat(v.votes, v.lateVotes, v.deferredVotes) {
 		switch {
 		case pending.awaitsRivalCheck:
-			openSubjects = append(openSubjects, pending.subject)
+			openSubjects = appendRedraw(openSubjects, pending.subject, pending.redrawCause)
 		case pending.unsaved == nil:
 			subjects = append(subjects, pending.subject)
 		case v.queue.isDraining || pending.unsaved.vote.Verdict == uint32(claim.NoVerdict) || now-pending.replyTime > maxUnsavedVoteAge:
@@ -108,7 +108,25 @@ func (v *Voter) listUnorderedBallots() (subjects, openSubjects []claim.Digest, u
 			openSubjects = append(openSubjects, open.attempt.Subject)
 		}
 	}
-	return subjects, slices.AppendSeq(openSubjects, maps.Keys(v.queue.losses.redrawCauses)), unsaved
+	for subject, cause := range v.queue.losses.redrawCauses {
+		openSubjects = appendRedraw(openSubjects, subject, cause)
+	}
+	return subjects, openSubjects, unsaved
+}
+
+func appendRedraw(openSubjects []claim.Digest, subject claim.Digest, cause RedrawCause) []claim.Digest {
+	if cause == RedrawAfterFailure {
+		return append(openSubjects, subject, deriveFailureKey(subject))
+	}
+	return append(openSubjects, subject)
+}
+
+// deriveFailureKey returns the entry among the open subjects which records that subject has RedrawAfterFailure.
+func deriveFailureKey(subject claim.Digest) claim.Digest {
+	for index := range subject {
+		subject[index] = ^subject[index]
+	}
+	return subject
 }
 
 func limitSave(unsaved []*pendingVote) []*pendingVote {

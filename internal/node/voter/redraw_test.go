@@ -59,6 +59,23 @@ func TestRedrawThatWaitsIsCheckedAfterARestart(t *testing.T) {
 	}
 }
 
+func TestRedrawAfterAFailureYieldsToAnAbstentionAfterARestart(t *testing.T) {
+	// The node stops during the outage, or while the redrawn approval waits for the ledger.
+	for _, stopDelay := range []time.Duration{30 * time.Second, 2 * time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newFixture(t, validReply)
+			f.hasForeignAbstention, f.outageError, f.outageEndTime = true, sampleFaults["cut"].err, time.Now().Add(time.Minute)
+			f.catchUpTime = f.outageEndTime.Add(time.Hour)
+			f.startBallot(f.attempt)
+			time.Sleep(stopDelay)
+			f.voter.Drain(t.Context())
+			f.voter.Close()
+			time.Sleep(time.Minute)
+			require.Equal(t, ReasonSampleLost, f.restartVoter(t, validReply).AbstentionReason, stopDelay)
+		})
+	}
+}
+
 func TestFirstAnswerDoesNotWaitForACurrentLedger(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, validReply)

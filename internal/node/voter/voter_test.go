@@ -29,20 +29,21 @@ const validReply = `{"verdict":"Approved","payout":"$4,325.00","reason_codes":["
 
 // fixture is a voter whose model and dispersal take one second each.
 type fixture struct {
-	voter           *Voter
-	attempt         *Attempt
-	reply           string
-	modelError      error
-	outageError     error
-	outageEndTime   time.Time
-	callCount       atomic.Int32
-	dispersedText   atomic.Value
-	log             strings.Builder
-	votes           chan *wire.Vote
-	lostSamples     []claim.Digest
-	answers         sync.Map
-	openSubjects    []claim.Digest
-	hasForeignRival bool
+	voter                *Voter
+	attempt              *Attempt
+	reply                string
+	modelError           error
+	outageError          error
+	outageEndTime        time.Time
+	callCount            atomic.Int32
+	dispersedText        atomic.Value
+	log                  strings.Builder
+	votes                chan *wire.Vote
+	lostSamples          []claim.Digest
+	answers              sync.Map
+	openSubjects         []claim.Digest
+	hasForeignAbstention bool
+	hasForeignRival      bool
 	// Until catchUpTime, the ledger is not current and lacks the rival.
 	catchUpTime time.Time
 }
@@ -108,7 +109,9 @@ func (f *fixture) startVoter(t *testing.T) {
 	f.voter = New(Config{
 		SaveOpenSubjects: func(subjects []claim.Digest) error { f.openSubjects = subjects; return nil },
 		WasInterrupted:   func(subject claim.Digest) bool { return slices.Contains(interrupted, subject) },
-		HasForeignRival:  func(claim.Digest, claim.Form, bool) bool { return f.hasForeignRival && time.Now().After(f.catchUpTime) },
+		HasForeignRival: func(_ claim.Digest, _ claim.Form, includesAbstentions bool) bool {
+			return (f.hasForeignRival || f.hasForeignAbstention && includesAbstentions) && time.Now().After(f.catchUpTime)
+		},
 		HasCurrentLedger: func() bool { return time.Now().After(f.catchUpTime) },
 		LostSubjects:     f.lostSamples, SaveLostSubjects: func(subjects []claim.Digest) error { f.lostSamples = subjects; return nil }, Answers: f,
 		Model: f, Evaluator: ModelEvaluator{Model: f}, Disperser: f, GetPolicy: checker.GetDefaultPolicy, Logger: slog.New(slog.NewTextHandler(&f.log, nil)),
