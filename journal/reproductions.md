@@ -29,6 +29,8 @@ At `aa35ed44`, 128 of these 150 cases pass. `K11` and `K21 shrink` failed in the
 | `byzantine-5` | The same. With a rebased patch, the node is ready after 3 s and one transfer. | `TestOutdatedOfferIsNoTransferTarget` |
 | `K18` | The same. With a rebased patch, eight outages cause no transfer. | `TestOnePeerStartsNoTransferOnAReadyReplica` |
 
+At `cff061ce`, the 85 cases on models, commands, the ledger, recorded histories and providers ran again, with the adapted copies. Only `models-13` and `K21 proxy` did not pass.
+
 ## The bugs of `61b2c117`
 
 Of the 106 cases without a faulty replica or a large load, 98 passed shortly before `aa35ed44`. The other eight meet an intended refusal. Their adapted copies ran at `aa35ed44`, or at `33c3c0f1` for `archive-10`.
@@ -52,6 +54,15 @@ The nine cases with a faulty replica ran at `aa35ed44`, with three patches rebas
 
 All nine `limits` cases pass unchanged at `33c3c0f1`, beside another cluster on the same cores. The nodes peaked at 1,773 MiB in `limits-4` and 1,788 MiB in `limits-7`, of 2,048.
 The console's finds have no scripts.
+
+## Losses of all disks
+
+`scripts/check-total-loss.sh` ran at `aa35ed44` until its third loss, and showed that [lost claims slowed an export](bugs/lost-claims-slow-an-export.md).
+It then ran at `33c3c0f1`, as the user `nobody`, on an overloaded machine. The load continues during the checks, so the later rounds took up to seven minutes.
+
+The run was stopped for lack of time after 18 passing losses of 20, so the final check of the whole export and archive did not run.
+All 16,096 shown payments were unchanged, and every export and retry passed. Payments resumed 27 to 90 s after each kill, and each loss was known to void 0 to 62 records.
+[An earlier run](restore-buckets.md#20-losses-of-all-disks-on-real-processes) was complete.
 
 ## Upgrades to rules version 5
 
