@@ -9,7 +9,7 @@ go test -C conformance -timeout 0 -run Planted . -check-arguments DIRECTORY/run/
 ```
 
 No run found a second outcome, a wrong payment or hold, a lost record or an unjustified exclusion. The runs found four bugs, which are fixed.
-The last run, on the final build, passed 37 of the 38 checks. It **failed 1c**, because the feed was [too slow to read again](#the-last-run) within the recorder's 60 s. No run of 30 minutes has passed every check.
+The last run, on the final build, passed 37 of the 38 checks. It **failed 1c**, because the feed was [too slow to read again](#the-last-run) within the recorder's 60 s. No run of 30 minutes on that build passed every check. [Rules version 6](#rules-version-6) has the later runs.
 
 ## The promises
 
@@ -105,6 +105,40 @@ A page that holds its chain of epochs once would remove the cause.
 
 The planted test alters this recording in 24 ways, one at a time, and the checker reported a new violation of the expected promise for each.
 Among them are a payment that is a cent too high, a skipped one, a repeated transfer, a payment during an archive outage, a finalization against late dissent, and a removed replica as a supporter.
+
+## Rules version 6
+
+Both runs had 30 minutes of load and the fresh seed 30607707, on six cores that were about 95% busy, because other work filled the machine. Neither found a wrong answer or a loss, and **neither passed**.
+
+| Build | Checks | The driver's waits | Requests | Records | Epochs | Attempts within 30 s; p99 | Final read of the feed |
+|---|---|---|---|---|---|---|---|
+| aa35ed44 | **5e, 7c and 10a failed**; 36 passed | **A wiped node exceeded its 3 minutes** | 145,915 | 32,809 | 10 | all 23,214; 15.4 s | 55.7 s of 60 |
+| With the fixes 1 to 3 | All 39 passed | **The same** | 146,715 | 32,350 | 15 | all 23,301; 16.5 s | 33.9 s |
+
+In both, all shown payments survived the loss of all disks. The checker detected all 27 violations that were planted in the second recording.
+
+1. **7c:** [a paused node downloaded no rationale](bugs/pause-blocks-rationale-downloads.md) for three times its pause.
+2. **5e and 10a were the driver's error.** To degrade two providers it restarts them, and each refused connections for seconds while it generated its text. That was an undeclared outage of seven replicas, which the gateways rightly reported.
+   A provider now listens first. The restart still cuts its calls, and no outage is declared.
+3. **1c mostly measured the recorder,** which parsed every copy of the epochs twice: 81 ms for a page that the gateway encodes in 19 ms. It now parses each distinct chain of a response once. Its requests, the recording and the 60 s are unchanged.
+4. **The wait:** [evicted segments delayed the verified redundancy](bugs/evicted-segments-delay-verification.md). It was fixed after the second run.
+
+One node of the second run evicted nothing for at least 9 minutes, through three restarts and several faults of the bucket, while the others did. That was not traced.
+
+### Power losses
+
+An independent tester's recorder, which is not in the repository, ran twice for 300 s on the build with all four fixes, each time with six power losses on ext4 volumes and other faults of disks, models and buckets.
+Its checker had rejected `sample_lost`. It now requires a cause for each abstention in the mock's log of calls, the exits and the faults. Neither run found a wrong payment or a loss.
+
+| Run | Calls | Decisions | Failed checks | Planted violations detected |
+|---|---|---|---|---|
+| 1 | 21,534 | 4,379 | **Three.** 2,236 of 3,062 audited abstentions had no recorded cause. One `503` took 11.8 s, of 11.5 allowed. The idle nodes evicted their last claims after about 180 s, of 150 allowed. | 37 of 38 |
+| 2 | 24,649 | 6,623 | **One:** 49 of 928 abstentions had no recorded cause. With one more cause in the checker, the same recording passes all 70. | 38 of 38 |
+
+- In the first run the mock model, on cores that other tests shared, read requests about 25 s late, so its log could not show what the nodes had sent. It then got a higher priority.
+- Eviction never passes the last snapshot, and an idle committee takes minutes for the 600 commits to the next. That is unchanged since `61b2c117`, and so is the limit, so this check can fail again.
+- The 49 followed answers that a full disk could not save before the node was killed. The first answer was lost, so the abstention is right.
+- The missed violation was probably none: it marked a finalization as timed out without regard to its age. It now picks one that is younger than every timeout.
 
 ## Not covered
 
