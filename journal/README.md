@@ -186,6 +186,7 @@ membership-7 does not set `added_addresses`, which its fix needs. Of the limits,
 
 - [version-4-figures](version-4-figures.md): The waits, payable shares and capacity of rules version 4, against the release before it.
 - [version-5-figures](version-5-figures.md): Waits, processor time, exports and the archive of version 5, against the last release.
+- [version-6-figures](version-6-figures.md): The same figures for version 6, against version 5.
 - [where-the-time-goes](where-the-time-goes.md): The target load with two buckets on 13 machines, before and after the work on its speed.
 - [target-load](target-load.md): The target load on one machine and in four sites, and real power losses.
 - [late-ballot-pacing](late-ballot-pacing.md): The return of a provider or a site at peak load.
@@ -256,6 +257,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Membership changes slowed the feeds](bugs/epochs-slow-the-feed.md)
 - [An erasure stalls between two versions of a segment](bugs/erasure-stalls-between-two-versions.md)
 - [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
+- [Claims at endpoints that hang aborted only after a minute](bugs/hang-delays-aborts.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
 - [Four liars across sites exceed the simulation's 12 s](bugs/liars-exceed-the-wait-across-sites.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
@@ -385,6 +387,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Crashes after two accepted losses left an empty node behind](bugs/crash-at-two-acceptances.md)
 - [A crash replaces a finished lower amount](bugs/crash-redraws-lower-amount.md)
 - [A node that was cut off advised a restore](bugs/cut-off-node-advises-a-restore.md)
+- [One flipped bit in an index blocked eviction](bugs/damaged-part-name-blocks-eviction.md)
 - [One damaged token file prevented another token's revocation](bugs/damaged-token-blocks-revocation.md)
 - [A date after an unquoted line break hid the cut of a narrative](bugs/date-hides-a-line-break.md)
 - [Some accepted notations hid a CSV row](bugs/date-notation-hides-a-row.md)
@@ -426,6 +429,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [The three hours of retention were never measured](bugs/erasure-time-unmeasured.md)
 - [An error with a usage member passed as a chunk](bugs/error-with-usage-passes-as-chunk.md)
 - [A node counted evicted segments as lost, and waited for lost entries for ever](bugs/evicted-segments-count-as-lost.md)
+- [Evicted segments delayed the verified redundancy of a new disk by minutes](bugs/evicted-segments-delay-verification.md)
 - [Nodes evicted claims that no bucket had](bugs/eviction-without-proof.md)
 - [The JavaScript example changed a claim that was not UTF-8](bugs/example-replaces-invalid-utf8.md)
 - [An exhausted quota was not an outage under load](bugs/exhausted-quota-not-detected.md)
@@ -467,7 +471,6 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Backups of format 1 could not be restored after a later key change](bugs/format-1-backup-after-a-key-change.md)
 - [A node with data of format 1 could not join migrated peers](bugs/format-1-node-never-joins.md)
 - [A record time in the future stopped the release timeout](bugs/future-time-stops-release-timeout.md)
-- [Claims at endpoints that hang aborted only after a minute](bugs/hang-delays-aborts.md)
 - [A backup made of hard links counted as intact](bugs/hard-linked-backup-counts-as-intact.md)
 - [Default hedging added wrong commits](bugs/hedging-hides-dissent.md)
 - [The 8-of-13 code lost rationales with six lost disks](bugs/high-rate-code-loses-rationales.md)
@@ -564,7 +567,6 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A network outage that also cut off the models aborted every claim in flight](bugs/partition-aborts-claims-in-flight.md)
 - [A past outage canceled healthy denials](bugs/past-outage-cancels-denials.md)
 - [A paused node downloaded no rationale for three times its pause](bugs/pause-blocks-rationale-downloads.md)
-- [Evicted segments delayed the verified redundancy of a new disk by minutes](bugs/evicted-segments-delay-verification.md)
 - [A paused gateway reordered originals, overturns and batches](bugs/pause-guard-misses-submissions.md)
 - [After a gateway pause, an amendment overtook its original](bugs/pause-guard-uses-parsing-order.md)
 - [A gateway pause let the later of two different requests for one claim ID win](bugs/pause-reorders-one-claim-id.md)
@@ -573,6 +575,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A paused gateway reordered amendments](bugs/paused-gateway-reorders.md)
 - [A paused payer blocked every payer of its database](bugs/paused-payer-blocks-peers.md)
 - [The payer exited at a failover, a revoked gateway key or a token rotation](bugs/payer-exits-at-ordinary-events.md)
+- [The simulation's payment check misjudged correct records](bugs/payment-check-misjudges-records.md)
 - [Payments were shown before their records were in a bucket](bugs/payments-precede-the-backfill.md)
 - [`quorate payments` repeated a page that the gateway had truncated](bugs/payments-repeats-a-truncated-page.md)
 - [`/v1/payments` answered `503` later than documented](bugs/payments-time-out-late.md)
@@ -783,9 +786,8 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [A waiting claim was paid under a replaced policy](bugs/waiting-claim-keeps-old-policy.md)
 - [A waiting denial could be neither approved nor overturned](bugs/waiting-commit-cannot-be-overturned.md)
 - [The waiting total counted an amendment on top of its original](bugs/waiting-total-repeats-amendments.md)
-- [A queued commit kept the cause `abstentions` after a waiver](bugs/waiver-leaves-the-cause-abstentions.md)
 - [A waiver of abstentions ended the lone denial of a version 5 abort](bugs/waiver-ends-lone-denial.md)
-- [The simulation's payment check misjudged correct records](bugs/payment-check-misjudges-records.md)
+- [A queued commit kept the cause `abstentions` after a waiver](bugs/waiver-leaves-the-cause-abstentions.md)
 - [A complete page could omit shown payments after a change of the voters](bugs/watermark-ignores-new-voters.md)
 - [Tests had been weakened, or depended on the machine](bugs/weakened-and-timing-dependent-tests.md)
 - [A withheld or old loss acceptance halted a serving cluster](bugs/withheld-loss-acceptance.md)
