@@ -70,7 +70,8 @@ A tester then broke the wait. With `max_concurrency` of 8 and padded prompts tha
 No reply waits now under a declared limit, or once a padded prompt has been late. An untested baseline repeats its padded prompt until there is a result. Those cases now commit 120 of 120, and pay the 22 claims that precede the retry. The table predates this.
 
 A further tester broke that repair twice. One truncated prompt that no padded prompt had followed hid all later ones of a lower density, and 5 of 5 were paid. Only a prompt that awaits a result now does so (`TestUntestedPromptHidesNoLaterTruncation`).
-And a padded prompt beyond `tokens_per_minute` was repeated for ever, so 3 of 38 claims committed. The first test is now omitted if it needs over a tenth of that quota (`TestFirstPromptSpendsLittleOfATokenQuotaOnPadding`). Such a node takes its first long prompt as the baseline, untested.
+And a padded prompt beyond `tokens_per_minute` was repeated for ever, so 3 of 38 claims committed. The first test is now omitted if it needs over a tenth of that quota (`TestFirstPromptSpendsLittleOfATokenQuotaOnPadding`). Such a node takes its first long prompt as the baseline, untested, so a server that truncates from the start goes unnoticed: 12 of 12 claims were paid at 100,000 tokens a minute.
+The next tester showed that one `429` ended the test of an awaited prompt for good. It is now repeated as that of the baseline is (`TestRejectedPaddedPromptHidesNoLaterTruncation`).
 
 **Cost.** About three padded prompts at each start, also under a declared context, and up to twice the latency for the long claims that meet them. They count toward a declared quota.
 

@@ -231,7 +231,7 @@ func TestADamagedPolicyIsRepairedByItself(t *testing.T) {
 	after := c.openPack(0)
 	// The finalization of a commit that has awaited a ballot may be archived after that ballot.
 	maps.DeleteFunc(after.Slots, func(index uint64, slot *archive.Slot) bool {
-		return before.Slots[index] == nil && len(slot.Extents) == 0
+		return before.Slots[index] == nil && slot.Absence == archive.NotApplicable
 	})
 	require.Equal(t, before.Index, after.Index)
 }

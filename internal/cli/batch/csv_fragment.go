@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+
+	"github.com/lorvane/quorate/claim"
 )
 
 // minAlignedCells exceeds what a list of only dates or only amounts can have.
@@ -25,9 +27,7 @@ func (r *csvReader) readWholeRow() (Row, error) {
 	if err != nil || row.Err != nil {
 		isCutOff := len(r.lastCells) < len(r.columns)
 		isConverted := !row.hasTextID && findConvertibleKind(row.ClaimID) != ""
-		// Every prefix of an ID is valid, so a cut row has no invalid one.
-		hasInvalidID := row.ClaimID == "" && r.findColumn("claim_id") < len(r.lastCells)
-		row.isFooter = r.isFragment && (!isCutOff || hasInvalidID)
+		row.isFooter = r.isFragment && (!isCutOff || r.findColumn("claim_id") < len(r.lastCells) && !isIDPrefix(r.lastCells[r.findColumn("claim_id")]))
 		row.mayLackID = isCutOff || isConverted || r.countAlignedCells(r.lastCells) < minAlignedCells
 		return row, err
 	}
@@ -101,4 +101,10 @@ func (r *csvReader) checkLineEnd(text string) error {
 		return fmt.Errorf("row %d continues with another row or a header; insert the missing line break", r.rowNumber)
 	}
 	return nil
+}
+
+// isIDPrefix reports whether cell may be what a cut has left of an ID. A crash can pad a file with zero bytes.
+func isIDPrefix(cell string) bool {
+	id := strings.TrimPrefix(strings.TrimSpace(strings.TrimRight(cell, "\x00")), textIDPrefix)
+	return id == "" || claim.ValidateID(id) == nil
 }

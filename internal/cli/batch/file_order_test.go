@@ -105,6 +105,9 @@ func TestLaterRowThatHasLostItsIDMayBeADecidedAmendment(t *testing.T) {
 	shiftedRow := strings.TrimPrefix(formatCSVRow(""), ",")
 	for lastLine, expectedCount := range map[string]int{
 		"CLM-1":                               1,
+		"id:":                                 1,
+		"CLM-1\x00\x00":                       1,
+		"\x00\x00":                            1,
 		formatCSVRow("null"):                  1,
 		"CLM-1\n":                             1,
 		shiftedRow:                            1,

@@ -25,8 +25,8 @@ const (
 	minGeneralSampleCount, maxLengthDeviation = 64, 0.05
 	// An endpoint blocks padded prompts if maxBlockedCount of them fail in a row, and it answers a brief prompt after each.
 	maxBlockedCount = 3
-	// Nothing suggests that a first prompt is truncated, so its test may take only one part in baselineQuotaDivisor of tokens_per_minute.
-	baselineQuotaDivisor = 10
+	// A padded prompt for which no reply waits is repeated until it has a result, so it may take only one part in paddingQuotaDivisor of tokens_per_minute.
+	paddingQuotaDivisor = 10
 )
 
 // contextRecheck notices a context that has become smaller than the measured or declared one. It sends one padded prompt at a time.
@@ -46,6 +46,8 @@ type contextRecheck struct {
 	demandTime time.Time
 	// awaitedDensity is the highest density of the prompts that have voted since demandTime without a sample to judge them.
 	awaitedDensity float64
+	// awaitedWordCount is the length of the padded prompt that those prompts need.
+	awaitedWordCount int
 }
 
 type densitySample struct {
@@ -112,9 +114,10 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 	if c.last.reducedSize.IsLimit {
 		return true, c.last.reducedSize.checkFit(exchange)
 	}
-	if c.baselineWordCount > 0 {
-		c.startPadding(e, c.baselineWordCount)
+	if neededCount := max(c.baselineWordCount, c.awaitedWordCount); neededCount > 0 {
+		c.startPadding(e, neededCount)
 	}
+	mayRepeatPadding := e.config.TokensPerMinute == 0 || wordCount <= e.config.TokensPerMinute/paddingQuotaDivisor
 	switch {
 	case exchange.promptTokenCount < minDoubtfulTokens:
 	case len(c.samples) == 0 && query.isRecentlyMeasured || exchange.getDensity() <= densityMargin*c.getMaxDensity() || c.isDoubtful(exchange):
@@ -126,7 +129,7 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 		c.startPadding(e, wordCount)
 		return false, nil
 	case len(c.samples) == 0:
-		if quota := e.config.TokensPerMinute; quota == 0 || wordCount <= quota/baselineQuotaDivisor {
+		if mayRepeatPadding {
 			c.baselineWordCount = wordCount
 			c.startPadding(e, wordCount)
 		}
@@ -137,8 +140,8 @@ func (c *contextRecheck) checkFit(e *endpoint, query fitQuery) (isFinal bool, er
 			c.startPadding(e, wordCount)
 		}
 		c.unjudged = append(c.unjudged[max(0, len(c.unjudged)-minGeneralSampleCount+1):], exchange)
-		if !c.demandTime.IsZero() {
-			c.awaitedDensity = max(c.awaitedDensity, exchange.getDensity())
+		if !c.demandTime.IsZero() && mayRepeatPadding {
+			c.awaitedDensity, c.awaitedWordCount = max(c.awaitedDensity, exchange.getDensity()), max(c.awaitedWordCount, wordCount)
 		}
 	}
 	return true, nil
@@ -243,7 +246,7 @@ func (c *contextRecheck) sendPadding(e *endpoint, wordCount int, timeout time.Du
 		result.reducedSize = ContextSize{TokenCount: keptCount, IsLimit: true}
 		slog.Warn("model server truncates prompts that its measured or declared context should hold", "context_tokens", keptCount)
 	}
-	result.endTime, c.demandTime, c.awaitedDensity = time.Now(), time.Time{}, 0
+	result.endTime, c.demandTime, c.awaitedDensity, c.awaitedWordCount = time.Now(), time.Time{}, 0, 0
 	c.judgePrompts(result)
 	c.last, c.schedule = result, paddingSchedule{timeout: c.schedule.timeout}
 }

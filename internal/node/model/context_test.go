@@ -611,6 +611,27 @@ func TestUntestedPromptHidesNoLaterTruncation(t *testing.T) {
 	})
 }
 
+func TestRejectedPaddedPromptHidesNoLaterTruncation(t *testing.T) {
+	captureStandardLog(t)
+	synctest.Test(t, func(t *testing.T) {
+		server := &contextServer{truncate: truncations["middle"], contextTokens: 6000}
+		source := openModel(t, addSetting(`"context_tokens": 80000, "max_concurrency": 8`), server.serveRequest)
+		askInTurn := func(wordCounts ...int) {
+			for _, wordCount := range wordCounts {
+				_ = askWithWords(source, wordCount)
+			}
+			synctest.Wait()
+		}
+		askInTurn(2000, 2000, 2000)
+		server.paddingStatus.Store(http.StatusTooManyRequests)
+		askInTurn(9000, 9000)
+		server.paddingStatus.Store(0)
+		askInTurn(slices.Repeat([]int{2000}, 70)...)
+		require.ErrorIs(t, askWithWords(source, 7500), model.ErrPromptTruncated)
+		time.Sleep(2 * serverLatency)
+	})
+}
+
 func TestFirstPromptSpendsLittleOfATokenQuotaOnPadding(t *testing.T) {
 	for quota, expectedPaddingCount := range map[int]int32{30_000: 0, 300_000: 1} {
 		synctest.Test(t, func(t *testing.T) {
