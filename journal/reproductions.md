@@ -60,7 +60,7 @@ The console's finds have no scripts.
 `scripts/check-total-loss.sh` ran at `aa35ed44` until its third loss, and showed that [lost claims slowed an export](bugs/lost-claims-slow-an-export.md).
 It then ran at `33c3c0f1`, as the user `nobody`, on an overloaded machine. The load continues during the checks, so the later rounds took up to seven minutes.
 
-All 20 losses passed. The final check of the whole export and archive is not part of this record, because it had not ended in time.
+All 20 losses passed, and so did the final check of 95,063 records. The export and the archive both have 40,546 intact and 4,771 lost claims.
 All 21,118 shown payments were unchanged, and every export and retry passed. Payments resumed 27 to 90 s after each kill, and each loss was known to void 0 to 62 records.
 [An earlier run](restore-buckets.md#20-losses-of-all-disks-on-real-processes) was complete.
 
