@@ -5,69 +5,75 @@ the build of its time, and `docs/` describes the current one. A bold note marks 
 
 ## State of the bug round
 
-After its third session. The first took the wrong payments, the lost data and sign-in, the second the speed, and the third the limits, erasure, the payer, the console and the alerts. [Known issues](../docs/known-issues.md) has a row for each open bug.
+After its fourth and last session. [Known issues](../docs/known-issues.md) has a row and an expected-failure test for each open bug, except those under "Without a test" below.
 
 **Wrong answers and losses that remain**
 
 | Bug | State |
 |---|---|
-| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) after a hang, or before another family's dissent is counted | `disputecheck -resample-always` paid 0 of 660 disputed claims, and 1 with a slightly stricter rule (10 before). [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
-| [A truncated prompt votes](bugs/truncated-prompt-votes.md) if it loses only a few percent, or is among a node's first | A loss of 15% aborts on warm nodes. Just after a start, 8 of 301 such claims were paid (301 before). |
+| [A lost denial is asked again](bugs/repeated-call-replaces-denial.md) before another family's dissent is counted, or in a hang | `disputecheck` paid none of 660 disputed claims. With `-resample-always` it paid 3 and 2, and `aa35ed44` paid 3. [No rule can close the rest](lost-sample-evidence.md#the-two-requirements-conflict) without sending undisputed claims to a person. |
+| [A truncated prompt votes](bugs/truncated-prompt-votes.md) if it loses only a few percent, or before a node's first test has returned | A small `tokens_per_minute` omits that test, so a server that truncates from the start goes unnoticed. Such a server counts as faulty. Four testers in turn broke a version of this check, and none has tried the last. |
 | [A restore voids payments](bugs/dropped-bucket-misses-the-move.md) if the dropped bucket is unreachable until then, every directory is older and no payer polls before the nodes start | No fix exists for that rest. |
 | [One bucket's writer removes up to f rationales](bugs/scrub-missed-altered-evidence.md) | It is reported while the earlier version exists. Nothing can restore the only copy. |
-| [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses. The back-fill has no fix, and `set-archive` saved those audits in one run. |
-| [Spreadsheet IDs](bugs/spreadsheet-id-paid-twice.md), [line breaks](bugs/line-break-check-has-gaps.md), [a corrected row from a pipe](bugs/corrected-row-replaces-later-amendment.md) | Each rest has the same bytes as valid input. |
+| [New disks lack the entries below a lost one](bugs/lost-entry-stops-backfill.md) that at most f nodes hold | It needs more than f losses. Two attempts failed, and `set-archive` saved those audits in one run. |
+| [Spreadsheet IDs](bugs/spreadsheet-id-paid-twice.md), [line breaks](bugs/line-break-check-has-gaps.md), [a corrected row from an open pipe](bugs/corrected-row-replaces-later-amendment.md) | Each rest has the same bytes as valid input, or needs an unbounded search. |
 | Late ballots of a version 5 abort that expired | Its retry draws them again, once, after the upgrade. |
+
+**Outages that remain.** [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md), and in one simulated run [a removal stops ordering](bugs/liar-withholds-the-epoch.md). Each has a fix that was not built.
+
+**The final checks**
+
+| Check | Build | Result |
+|---|---|---|
+| [30-minute promise check](promise-check-5.md#rules-version-6) | `208032bb` | It passes, after two failed runs with the same seed whose causes were fixed. It detects all 27 planted violations. |
+| [Recorded history with power losses](promise-check-5.md#power-losses) | `1bbb1044` | **One of 70 checks fails:** 33 of 1,220 abstentions have no recorded cause. No wrong payment or loss; 38 of 38 planted violations detected. |
+| 20,000 seeds from 900000 | `cff061ce` | **Seed 916118 fails,** with the removal above. |
+| 2,000 seeds of the archive | `69956dd9` | All pass. |
+| 20 losses of all disks | `33c3c0f1` | All 21,118 payments stayed valid. |
+| [Reproductions](reproductions.md) | `9896930a` | 98 of 106 pass unchanged, and the other 8 as adapted copies on `1bbb1044`. The older, faulty and limit cases ran on earlier commits. |
+| The README's two commands on a fresh clone | `1bbb1044` | Both pass. |
+| Upgrades from all five releases | `aa35ed44` | A tester ran each on 4 nodes, and all in turn on 13. |
+
+Three new testers found 14 bugs, six of which paid wrongly. Four more tried the fixes, and made 17 finds, most of them regressions or incomplete fixes. The last repairs, in `97273c37`, had no tester.
 
 **What the fixes cost**
 
-- [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md). A crash or an outage also does so with its claims in flight on which another family dissents. In `disputecheck`, 25 of 2,640 undisputed claims met faults in two families and were queued.
+- [A brief fault at several families sends undisputed claims to a person](bugs/brief-fault-costs-approvals.md). A crash, a pause, an outage or a slow `429` does so with its claims in flight on which another family dissents: 2 to 4 points in a rolling restart with `SIGKILL`.
 - [The settled share](first-answers-cost.md) falls from 95.7% to 95.1% on the recorded answers, by 14 points with 5% malformed replies, and by 44 in `rush`.
-- [A faulty replica can stop eviction](bugs/silent-holder-stops-eviction.md). The fix that is left changes the rules, and is not built. Payments need nine readers of a bucket instead of five.
-- A stop takes up to a minute. Steady reads wait up to 10 ms longer, and an archiver may use 6 GiB instead of 3.
-- CSV refuses harmless IDs such as `case-12` without `id:`.
-- The nodes use about 3% more CPU at the target load, [with the same p99](where-the-time-goes.md#after-the-work-on-the-limits). On saturated cores a gateway refused 336 to 2,274 of 5,000 simultaneous claims, which it took before.
-- Each gateway rebuilds its report index once. 25,000 streamed calls need a `GOMEMLIMIT` of 2.1 GiB.
+- The first long prompts after a start wait for a padded one, and 4 of 448 claims then expired.
+- Payments need nine readers of a bucket instead of five. A stop takes up to a minute. Random audits are a tenth slower, and an archiver may use 6 GiB instead of 3.
+- CSV refuses harmless IDs such as `case-12` without `id:`. The first amendment in an open pipe waits 2 s.
+- On saturated cores a gateway refused 336 to 2,274 of 5,000 simultaneous claims, which it took before. Each gateway rebuilds its report index once. 25,000 streamed calls need a `GOMEMLIMIT` of 2.1 GiB.
 
 **Missed figures**
 
-- Speed: [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the nodes' CPU time, the healthy p99 across sites, five flat minutes on separate machines, 1,500 claims a second, and both drains at twice the load.
+- Speed: [where-the-time-goes](where-the-time-goes.md#what-stands-in-the-way) has the nodes' CPU time, the healthy p99 across sites, five flat minutes on separate machines, 1,500 claims a second, and both drains at twice the load. [The last runs](version-6-figures.md) have the target load on one machine.
 - [Overload](claim-deadline.md): a starved gateway decided 78% of the capacity over HTTP/2 (goal 80%), and the p99 of a `429` is up to 8.7 s. With its generator on the same six cores, the benchmark still has a p99 of 100 s. Bursts beyond an undeclared limit miss 30 s; a hard deadline would abort 25% to 68% of them.
 - [Epochs](bugs/epochs-slow-the-feed.md): at 2,001 the feeds keep their rate only with `Prefer: omit-epochs`. Without it they give 10 payments a second, and a released payer reads 0.1 to 0.2.
-- Memory was measured as peak RSS, without a cap. A full ledger answers `503` instead of `429`.
-
-**Cases.** On `062481e8`, 98 of 106 reproductions pass unchanged: those of the API, archive, endpoints, leads, membership, payments, recording and walkthrough. archive-3, -10, -13, leads-13 and endpoints-20 to -22 meet an intended refusal or marker; their adapted copies passed in the first session, and were not rerun.
-membership-7 does not set `added_addresses`, which its fix needs. Of the limits, -2, -3, -4 and -6 to -8 pass on the builds of their fixes. faulty-8 passes as a rebased copy without a second reader; the other faulty cases did not run.
-
-**Seeds.** Of 2,000 fresh ones from 710000 on `5025db72`, four fail. None is fixed or has an expected-failure test, and the causes come from one reading each.
-
-| Seed | Check | Probable cause |
-|---|---|---|
-| 710092 | payment | The check. One faulty replica dissents in an abort and its retry, under two families. One replica is no contest, but the check takes its second ballot for missing. |
-| 710313 | payment | The check. A record lists as missing a replica that was excluded at the same moment. |
-| 710116, 711346 | liveness | After the activation of rules 6, a commit keeps waiting although no ballot can release it. The activation starts no review. |
+- The README's test command took 12 min 19 s on two cores (goal 10), with an empty build cache, while other work filled the machine. It used 23 minutes of CPU time. No idle run was made.
+- Memory was measured as peak RSS, without a cap.
 
 **Not done**
 
-- The 30-minute promise check, 20,000 fresh seeds, the 20 losses of all disks and the 2,000 seeds of the archive have not run on this build. The five stale reproductions are not rebased, and the older regression set has not run.
-- The recorded-history checker detects its 28 planted violations, and fails its two checks that reject every abstention. They need version 6's `sample_lost`.
-- `docs/performance.md` still has the figures of version 5, except the settled share and the target load. `docs/` is slightly over its limit.
-- The starred rows of the known issues have no expected-failure test. These have neither a row nor a test: an open blind-review page misses an erasure, a lost machine of two gateways may fire no alert, an idle hang is noticed late, and a payer that keeps a void cursor forces `--discard-archived-records`.
-- Second readers found these tests less strict: three alerts may fire 30 to 60 s later, two of them lost a healthy case, and no test covers the wiring of the catch-up rate. The drain before a restart for a stale vote has only a weak test.
-- No second reader has checked the eviction tests' longer expiry or the changed mutant `unusable-reply-shows-health`. No tester has tried the last fixes of the token density, the queue detector and the admission timeout.
-- Two expected failures on erased text in exclusion evidence became tests of its bound and its report, because verifiable evidence outranks erasure.
-- No second reader has checked the tests and scripts that changed between `1553cf72` and `7fd15ee8`, apart from those of `internal/cli/batch`, nor the change to `TestSegmentThatThePeersHaveEvictedIsNotLost`.
+- Not every figure in the docs is from the final build. Each names its commit; the long history and some resources are from version 5. Five measurements of earlier builds were removed from the docs instead of repeated.
+- The README describes the open bugs by kind, and leaves the minor ones to the known issues.
+- [Second readers](second-readings.md) found some tests and adapted reproductions less strict. Two expected failures on erased text in exclusion evidence became tests of its bound and its report, because verifiable evidence outranks erasure.
 - Three contradictions with the brief stand. Shared model errors can commit, a marked replica still supports answers, and the loss of all disks voids unarchived certificates. The pages state each.
+- Four sentences became narrower without a fix: on the waiver of an honest replica, crashes that "cost only time", relaying over a slow bridge, and honest disagreement in the README.
 
-**Leads that nobody has run**
+**Without a test**
 
-- Several faulty replicas against the archive, liars beside an erasure, two committees in a recorded run, power loss under `file://`, and tiles that are deleted beside a surviving `upload.json`.
-- One run on contended cores had 921 expired claims and 653 `sample_lost` votes, and did not repeat. A `GOAWAY` after 250 ms counts as a possibly lost sample.
+- [Erased facts stay in the bucket's spare snapshot](bugs/spare-snapshot-keeps-erased-facts.md) until the next one, which `archive verify` reports. [Old shared blocks](bugs/shared-blocks-survive-an-erasure.md) stay behind an entry that is corrupt on every node.
+- [A tile that is deleted after its lookup](bugs/upload-cursor-outlives-its-tiles.md) awaits the scrub.
+
+**Leads that nobody has traced**
+
+- In one promise run a node evicted nothing for 9 minutes. In one `disputecheck` a call that hung just after a start kept its claim waiting beyond the run's 8 minutes. Once, a resumed archiver did not create an added bucket within 90 s.
+- On overloaded cores, single runs had hundreds of `sample_lost` votes or expired claims, and did not repeat. A `GOAWAY` after 250 ms counts as a possibly lost sample.
 - After a restore with 2,001 epochs, `archive verify` reported one lost claim, probably the one of 5 s before the loss. At a round trip of 1.2 s, one audit timed out after a recovery.
-- On overloaded cores, a drain ended calls of a 25 s model, and 142 claims expired in one stall. With `requests_per_minute` at 60, one node made no call for 20 s on 15 claims that the others had decided.
-- `policy test` ignores the late ballots of a retry's earlier attempts. An archiver's backlog of large, incompressible replies is unmeasured.
-- `TestByzantineLagKeepsTheWaitBounded` passed at 11.97 s of 12, and other seeds give up to 12.5 s. The payments feed may page only 100 finalizations a second if all nodes are distant.
-- An excluded node stays at half of its shard rebuild. 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`.
+- With `requests_per_minute` at 60, one node made no call for 20 s on 15 claims that the others had decided. `explain` once blamed late ballots for a payment that a waiver had released.
+- Patched liars against the archive, and power loss under `file://`. An archiver's backlog of large, incompressible replies is unmeasured.
+- An excluded node stays at half of its shard rebuild. 3% to 4% of bulk claims abort when live ones saturate the models. `diagnose` has no `--lost-bucket`. The payments feed may page only 100 finalizations a second if all nodes are distant.
 
 ## Ordering and recovery
 
@@ -259,6 +265,7 @@ These have a row in the [known issues](../docs/known-issues.md).
 - [Faulty replicas can report room and then support nothing](bugs/false-report-of-room.md)
 - [Claims at endpoints that hang aborted only after a minute](bugs/hang-delays-aborts.md)
 - [On a slow gateway link, certified decisions reach their callers late (partly open)](bugs/hedged-log-reads-congest-slow-link.md)
+- [Ordering stops if only a liar has the certificate of a removal (open)](bugs/liar-withholds-the-epoch.md)
 - [Four liars across sites exceed the simulation's 12 s](bugs/liars-exceed-the-wait-across-sites.md)
 - [Five kinds of unquoted line break still cut a narrative (open)](bugs/line-break-check-has-gaps.md)
 - [With a long expiry, an overload got `503` instead of `429`](bugs/long-expiry-hides-overload.md)

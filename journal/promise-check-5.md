@@ -123,6 +123,8 @@ In both, all shown payments survived the loss of all disks. The checker detected
 3. **1c mostly measured the recorder,** which parsed every copy of the epochs twice: 81 ms for a page that the gateway encodes in 19 ms. It now parses each distinct chain of a response once. Its requests, the recording and the 60 s are unchanged.
 4. **The wait:** [evicted segments delayed the verified redundancy](bugs/evicted-segments-delay-verification.md). It was fixed after the second run.
 
+**A third run, on `208032bb` with the same seed and eight cores of its own, passed all 39 checks and every wait.** All 23,323 attempts were decided within 17.0 s, with a p99 of 12.8 s. The checker detected all 27 planted violations.
+
 One node of the second run evicted nothing for at least 9 minutes, through three restarts and several faults of the bucket, while the others did. That was not traced.
 
 ### Power losses
@@ -139,6 +141,10 @@ Its checker had rejected `sample_lost`. It now requires a cause for each abstent
 - Eviction never passes the last snapshot, and an idle committee takes minutes for the 600 commits to the next. That is unchanged since `61b2c117`, and so is the limit, so this check can fail again.
 - The 49 followed answers that a full disk could not save before the node was killed. The first answer was lost, so the abstention is right.
 - The missed violation was probably none: it marked a finalization as timed out without regard to its age. It now picks one that is younger than every timeout.
+
+A third run, on `1bbb1044` with eight power losses and 24,054 calls, **failed the same check** for 33 of 1,220 abstentions, and passed the others. It detected all 38 planted violations.
+The three that the checker prints are from a node that was killed four times in 30 s, each after an earlier answer for that claim that never became a vote. So those samples were lost. The other 30 were not traced, and the checker was not changed.
+A second reader found its causes for a full disk and for `SIGTERM` wider than needed.
 
 ## Not covered
 

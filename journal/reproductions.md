@@ -33,7 +33,7 @@ At `cff061ce`, the 85 cases on models, commands, the ledger, recorded histories 
 
 ## The bugs of `61b2c117`
 
-Of the 106 cases without a faulty replica or a large load, 98 passed shortly before `aa35ed44`. The other eight meet an intended refusal. Their adapted copies ran at `aa35ed44`, or at `33c3c0f1` for `archive-10`.
+Of the 106 cases without a faulty replica or a large load, 98 pass at `9896930a`. The other eight meet an intended refusal. Their adapted copies pass at `1bbb1044`.
 
 | Case | Why it does not pass | Adapted copy |
 |---|---|---|

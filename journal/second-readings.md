@@ -52,6 +52,8 @@ The exception in `clustersim`'s liveness check tolerated [a defect](bugs/activat
 | `TestFirstPromptsOfGrowingLength…`, `TestSlightTruncationAtAUsualContextSize…` | They allow the first padded prompt, which a fix needs, and bound its delay or count. |
 | `TestByzantineLagKeepsTheWaitBounded`, the JSON check of `conformance` | As strict. |
 
+A later reader found the changes to `conformance` as strict, and `TestADamagedPolicyIsRepairedByItself`, which now ignores the slot of a late finalization, only marginally weaker. That slot must now be one without evidence.
+
 ## Adapted reproductions and the recorded-history checker
 
 These were read, not run. [The list](reproductions.md) has each adaptation. The rebased patches plant the same faults, and the copies not named here keep or tighten their verdict.

@@ -24,6 +24,7 @@ Single runs of `disputecheck -resample-always -seed 5`, with 660 disputed and 2,
 | the same, but after a crash only to dissent (kept) | 0 | 25, all with faults in two families |
 
 The last two rows differ by chance in the first column, so the kept rule can still pay about one such claim.
+With the fourth fix, the same seed paid 3 and 2, on a busy machine, and queued 8 and 18 undisputed claims. The build before it, `aa35ed44`, paid 3 in a new run, so the 0 above was chance. In each, the endpoints of all dissenters failed on that claim. Without `-resample-always`, seed 6 paid none and queued none.
 
 **Fourth fix.** Two model testers showed that a repeated call still approved beside a dissent that was already certified. With their scripts on seven real nodes, every disputed claim was paid before, and none is now.
 

@@ -73,7 +73,7 @@ A further tester broke that repair twice. One truncated prompt that no padded pr
 And a padded prompt beyond `tokens_per_minute` was repeated for ever, so 3 of 38 claims committed. The first test is now omitted if it needs over a tenth of that quota (`TestFirstPromptSpendsLittleOfATokenQuotaOnPadding`). Such a node takes its first long prompt as the baseline, untested, so a server that truncates from the start goes unnoticed: 12 of 12 claims were paid at 100,000 tokens a minute.
 The next tester showed that one `429` ended the test of an awaited prompt for good. It is now repeated as that of the baseline is (`TestRejectedPaddedPromptHidesNoLaterTruncation`).
 
-**Cost.** About three padded prompts at each start, also under a declared context, and up to twice the latency for the long claims that meet them. They count toward a declared quota.
+**Cost.** About three padded prompts at each start, also under a declared context, and up to twice the latency for the long claims that meet them. They count toward a declared quota. In the first 12 s after a start, such waits let 4 of 448 claims with one dissenter expire, and none of 224 before.
 
 **Still open.** A prompt votes until one loses more than 3% plus the spread of the recent ones. So do the first prompts until their padded prompt returns, if the model has a declared limit, or if that prompt fails or outlasts the bound; without the bound, about a tenth of the whole claims above expired. A whole prompt that waits by chance can expire if its padded prompt is slow. Its response equals that of a whole prompt with longer tokens, so only the request for each call that was rejected above can tell. The counting proxy is unchanged.
 

@@ -14,6 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/lorvane/quorate/internal/testutil/knownissue"
 )
 
 var (
@@ -173,6 +175,15 @@ func TestSeedReproducesRun(t *testing.T) {
 func TestRecoveryVerifiesReportedHeadersOnceTheirEpochIsCertified(t *testing.T) {
 	_, err := Run(buildOptions(9305566, 0))
 	require.NoError(t, err)
+}
+
+// In this run, a removed voter stops while only a Byzantine replica has the certificate of that removal.
+func TestRemovedVoterMayStopBeforeAnHonestReplicaHasTheEpoch(t *testing.T) {
+	_, err := Run(Options{Seed: 916118, ChangesMembership: true})
+	if violation, isViolation := errors.AsType[*Violation](err); isViolation {
+		require.Equal(t, CheckLiveness, violation.Check)
+	}
+	knownissue.ExpectFailure(t, "liar-withholds-the-epoch.md", func(t testing.TB) { require.NoError(t, err) })
 }
 
 func TestSeedsOfEarlierFailuresPass(t *testing.T) {
