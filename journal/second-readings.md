@@ -54,6 +54,9 @@ The exception in `clustersim`'s liveness check tolerated [a defect](bugs/activat
 
 A later reader found the changes to `conformance` as strict, and `TestADamagedPolicyIsRepairedByItself`, which now ignores the slot of a late finalization, only marginally weaker. That slot must now be one without evidence.
 
+**No second reader has checked this one.** `TestTwentyAdjustersOnTwoGatewaysRarelyConflict` failed once under the race detector, where four nodes, two gateways and 20 callers share one thread: three callers got `503`.
+That is the documented answer if a lease is [undecided](queue-leases.md#an-undecided-lease) or a read times out. With `-short`, a caller now repeats such a request up to four times; the ordinary run is unchanged. On half a core the old test failed 6 of 8 runs, and the new one none.
+
 ## Adapted reproductions and the recorded-history checker
 
 These were read, not run. [The list](reproductions.md) has each adaptation. The rebased patches plant the same faults, and the copies not named here keep or tighten their verdict.

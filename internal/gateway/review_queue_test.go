@@ -21,7 +21,13 @@ import (
 
 // leaseNext returns the zero value for a 204 response.
 func (f *fixture) leaseNext(secret, query string) (item client.LeasedItem) {
-	if received := f.sendWithAuthorization("Bearer "+secret, http.MethodPost, "/v1/queue/next?"+query, nil); received.status != http.StatusNoContent {
+	// The race detector runs with -short, and all nodes then share one thread. A lease that they grant too late is undecided, which gives 503.
+	const maxShortAttemptCount = 5
+	received := f.sendWithAuthorization("Bearer "+secret, http.MethodPost, "/v1/queue/next?"+query, nil)
+	for count := 1; testing.Short() && received.status == http.StatusServiceUnavailable && count < maxShortAttemptCount; count++ {
+		received = f.sendWithAuthorization("Bearer "+secret, http.MethodPost, "/v1/queue/next?"+query, nil)
+	}
+	if received.status != http.StatusNoContent {
 		_, err := f.verifier.VerifyDocument(received.body)
 		assert.NoError(f.t, err, "%s", received.body)
 		assert.NoError(f.t, json.Unmarshal(received.body, &item))
